@@ -9,24 +9,12 @@
   </parent>
 
   <artifactId>surety-cluster</artifactId>
-  <description>A node: dataflow, controller and gateway</description>
+  <description>A node: its replicas, roots and gateway</description>
 
   <dependencies>
     <dependency>
       <groupId>io.surety</groupId>
-      <artifactId>surety-ingest</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.surety</groupId>
-      <artifactId>surety-operators</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
+      <artifactId>surety-control</artifactId>
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>

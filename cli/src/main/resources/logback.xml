@@ -9,7 +9,7 @@
   <!-- MicroRaft reports every election and every slow follower of every group. -->
   <logger name="io.microraft" level="${surety.log.raft:-ERROR}"/>
   <logger name="io.surety" level="${surety.log:-INFO}"/>
-  <logger name="io.surety.cluster.dataflow.Milestone" level="${surety.log.milestones:-OFF}"/>
+  <logger name="io.surety.cluster.services.Milestone" level="${surety.log.milestones:-OFF}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

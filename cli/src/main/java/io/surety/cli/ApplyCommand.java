@@ -1,6 +1,6 @@
 package io.surety.cli;
 
-import io.surety.cluster.api.Applied;
+import io.surety.api.Applied;
 import io.surety.query.Json;
 import io.surety.server.text.Decoding;
 import java.io.ByteArrayInputStream;

@@ -1,8 +1,8 @@
 package io.surety.cli;
 
+import io.surety.api.ClusterStatus;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
-import io.surety.cluster.api.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

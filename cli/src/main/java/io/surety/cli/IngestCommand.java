@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import io.surety.api.ClusterStatus;
 import io.surety.cli.http.Documents;
 import io.surety.cli.ingest.Destination;
 import io.surety.cli.ingest.Load;
@@ -10,7 +11,6 @@ import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
-import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;

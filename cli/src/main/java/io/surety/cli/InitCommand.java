@@ -1,10 +1,10 @@
 package io.surety.cli;
 
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.NodeAddress;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.Role;

@@ -1,10 +1,10 @@
 package io.surety.cli;
 
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
 import io.surety.cli.local.NodePorts;
 import io.surety.cluster.Node;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.host.HostPlatform;
 import io.surety.platform.host.MarkingPacer;
 import io.surety.server.Server;

@@ -1,8 +1,8 @@
 package io.surety.cli;
 
+import io.surety.api.Outcome;
+import io.surety.api.RecordReport;
 import io.surety.cli.http.Documents;
-import io.surety.cluster.api.Outcome;
-import io.surety.cluster.api.RecordReport;
 import io.surety.query.Json;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -1,6 +1,6 @@
 package io.surety.cli;
 
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.ClusterStatus;
 import io.surety.query.Json;
 import java.io.IOException;
 import java.time.Instant;

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Envelope;
-import io.surety.cluster.net.Messenger;
-import io.surety.cluster.net.Method;
+import io.surety.api.FileSizes;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Message;
 import io.surety.consensus.replica.Mail;
 import io.surety.ingest.EntryReader;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Envelope;
+import io.surety.mesh.Messenger;
+import io.surety.mesh.Method;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -150,7 +150,9 @@ final class PeerTarget {
     /** Found in the code, so that a new call is fuzzed without being listed. */
     private static List<Method<?, ?>> methods() {
         return new ClassFileImporter()
-                .importPackages("io.surety.cluster").stream()
+                        .importPackages(
+                                "io.surety.mesh", "io.surety.dataflow", "io.surety.control", "io.surety.cluster")
+                        .stream()
                         .flatMap(type -> type.getFields().stream())
                         .filter(field -> field.getRawType().isEquivalentTo(Method.class)
                                 && field.getModifiers().contains(JavaModifier.STATIC))

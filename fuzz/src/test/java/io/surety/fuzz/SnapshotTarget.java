@@ -2,7 +2,7 @@ package io.surety.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.FileSizes;
+import io.surety.api.FileSizes;
 import io.surety.consensus.model.Snapshot;
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.StoredGroup;

@@ -2,8 +2,8 @@ package io.surety.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.FileSizes;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

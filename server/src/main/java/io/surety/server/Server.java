@@ -5,7 +5,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.query.manifest.Replanner;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.Ticket;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
-import io.surety.cluster.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;

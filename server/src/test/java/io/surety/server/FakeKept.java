@@ -2,7 +2,7 @@ package io.surety.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.surety.cluster.api.KeptBatches;
+import io.surety.api.KeptBatches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

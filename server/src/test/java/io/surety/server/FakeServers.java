@@ -1,6 +1,6 @@
 package io.surety.server;
 
-import io.surety.cluster.api.OtherServers;
+import io.surety.api.OtherServers;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,8 +3,8 @@ package io.surety.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Waited;
+import io.surety.api.ResultQuery;
+import io.surety.api.Waited;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;

@@ -11,7 +11,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
-import io.surety.cluster.api.KeptBatches.Shelf;
+import io.surety.api.KeptBatches.Shelf;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;

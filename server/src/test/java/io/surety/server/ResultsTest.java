@@ -3,8 +3,8 @@ package io.surety.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.ResultsGoneException;
 import io.surety.client.Results;
-import io.surety.cluster.api.ResultsGoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;

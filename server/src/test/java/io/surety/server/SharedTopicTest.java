@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttVersion;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.StreamsView;
+import io.surety.api.Gateway;
+import io.surety.api.StreamsView;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;

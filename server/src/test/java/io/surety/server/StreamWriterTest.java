@@ -3,12 +3,12 @@ package io.surety.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.Waited;
 import io.surety.client.ClientOptions;
 import io.surety.client.LeasedWriter;
 import io.surety.client.Rows;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
-import io.surety.cluster.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;

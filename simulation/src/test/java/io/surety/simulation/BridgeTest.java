@@ -2,8 +2,8 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.Objects;

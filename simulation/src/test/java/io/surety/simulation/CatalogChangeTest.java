@@ -3,11 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
-import io.surety.cluster.api.Ticket;
+import io.surety.api.Applied;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
+import io.surety.api.Ticket;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;

@@ -3,12 +3,12 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Applied;
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;

@@ -1,11 +1,11 @@
 package io.surety.simulation;
 
-import static io.surety.cluster.api.ResultQuery.Rows.ALL;
+import static io.surety.api.ResultQuery.Rows.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.dataflow.Guards;
+import io.surety.api.Gateway;
+import io.surety.cluster.services.Guards;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;

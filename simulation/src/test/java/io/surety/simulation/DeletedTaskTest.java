@@ -2,9 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
-import io.surety.cluster.control.ControlCalls;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
+import io.surety.control.ControlCalls;
 import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;

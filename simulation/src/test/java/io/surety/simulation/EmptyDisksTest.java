@@ -2,7 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.KeptBatches;
+import io.surety.api.KeptBatches;
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.surety.simulation;
 
-import static io.surety.cluster.api.ResultQuery.Rows.ALL;
-import static io.surety.cluster.api.ResultQuery.Rows.CHANGES;
-import static io.surety.cluster.api.ResultQuery.Rows.NONE;
+import static io.surety.api.ResultQuery.Rows.ALL;
+import static io.surety.api.ResultQuery.Rows.CHANGES;
+import static io.surety.api.ResultQuery.Rows.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ResultQuery;
 import io.surety.protocol.HashRange;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.protocol.HashRange;
 import java.util.List;
 import java.util.function.Consumer;

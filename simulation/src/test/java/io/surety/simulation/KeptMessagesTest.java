@@ -2,11 +2,11 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.KeptBatches;
-import io.surety.cluster.api.KeptBatches.Batch;
-import io.surety.cluster.api.KeptBatches.Shelf;
-import io.surety.cluster.api.KeptBatches.Space;
+import io.surety.api.FileSizes;
+import io.surety.api.KeptBatches;
+import io.surety.api.KeptBatches.Batch;
+import io.surety.api.KeptBatches.Shelf;
+import io.surety.api.KeptBatches.Space;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import java.nio.ByteBuffer;

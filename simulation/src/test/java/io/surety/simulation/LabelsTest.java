@@ -2,8 +2,8 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ClusterStatus;
+import io.surety.api.ResultQuery;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.surety.simulation;
 
-import static io.surety.cluster.api.ResultQuery.Rows.ALL;
-import static io.surety.cluster.api.ResultQuery.Rows.CHANGES;
+import static io.surety.api.ResultQuery.Rows.ALL;
+import static io.surety.api.ResultQuery.Rows.CHANGES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.platform.HeapBudget;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

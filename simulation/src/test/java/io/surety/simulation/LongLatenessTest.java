@@ -2,10 +2,10 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeSettings;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.FileSizes;
+import io.surety.api.Gateway;
+import io.surety.api.NodeSettings;
+import io.surety.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

@@ -2,11 +2,11 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.FileSizes;
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
 import io.surety.cluster.Node;
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.protocol.StreamRoute;

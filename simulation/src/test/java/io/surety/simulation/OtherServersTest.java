@@ -3,7 +3,7 @@ package io.surety.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.OtherServers;
+import io.surety.api.OtherServers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

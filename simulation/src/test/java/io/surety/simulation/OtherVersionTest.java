@@ -6,7 +6,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import io.surety.cluster.net.Messenger;
+import io.surety.mesh.Messenger;
 import io.surety.protocol.bytes.ByteWriter;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;

@@ -2,8 +2,8 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Applied;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

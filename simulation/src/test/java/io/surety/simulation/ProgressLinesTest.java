@@ -1,13 +1,13 @@
 package io.surety.simulation;
 
-import static io.surety.cluster.api.ResultQuery.Rows.ALL;
+import static io.surety.api.ResultQuery.Rows.ALL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.protocol.HashRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;

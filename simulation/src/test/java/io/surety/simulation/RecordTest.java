@@ -3,12 +3,12 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.NodeSettings;
-import io.surety.cluster.api.RecordReport;
-import io.surety.cluster.api.Refusals;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
+import io.surety.api.NodeSettings;
+import io.surety.api.RecordReport;
+import io.surety.api.Refusals;
+import io.surety.api.ResultQuery;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;

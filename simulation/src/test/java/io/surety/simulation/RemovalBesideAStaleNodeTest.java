@@ -2,9 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.NodeSettings;
+import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
+import io.surety.api.NodeSettings;
 import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;

@@ -2,7 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.FileSizes;
+import io.surety.api.FileSizes;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.storage.SegmentLimits;

@@ -2,7 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ScopedId;
 import io.surety.query.manifest.Manifest;

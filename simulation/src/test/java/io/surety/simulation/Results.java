@@ -2,9 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.ClusterStatus;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;

@@ -3,9 +3,9 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import java.nio.charset.StandardCharsets;

@@ -2,12 +2,12 @@ package io.surety.simulation;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.cluster.Node;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.NodeSettings;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

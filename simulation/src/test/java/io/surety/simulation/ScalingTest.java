@@ -3,8 +3,8 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.NodeSettings;
+import io.surety.api.FileSizes;
+import io.surety.api.NodeSettings;
 import io.surety.platform.sim.Simulation;
 import java.util.Collections;
 import java.util.HashMap;

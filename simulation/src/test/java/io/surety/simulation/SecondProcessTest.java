@@ -2,7 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.DisplacedException;
+import io.surety.api.DisplacedException;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.surety.simulation;
 
-import static io.surety.cluster.api.ResultQuery.Rows.ALL;
-import static io.surety.cluster.api.ResultQuery.Rows.CHANGES;
+import static io.surety.api.ResultQuery.Rows.ALL;
+import static io.surety.api.ResultQuery.Rows.CHANGES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.ClusterStatus;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.Routing;
 import io.surety.query.Json;

@@ -2,9 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.Placement;
-import io.surety.cluster.catalog.SplitPlan;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.SplitPlan;
 import io.surety.ingest.Traffic;
 import io.surety.protocol.HashRange;
 import java.util.List;

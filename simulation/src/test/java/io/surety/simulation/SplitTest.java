@@ -2,8 +2,8 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.Applied;
+import io.surety.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;

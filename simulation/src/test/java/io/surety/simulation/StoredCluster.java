@@ -1,10 +1,10 @@
 package io.surety.simulation;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeSettings;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.Applied;
+import io.surety.api.FileSizes;
+import io.surety.api.Gateway;
+import io.surety.api.NodeSettings;
+import io.surety.api.ResultQuery;
 import io.surety.platform.Disk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;

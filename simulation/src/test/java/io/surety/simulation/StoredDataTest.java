@@ -2,7 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Applied;
+import io.surety.api.Applied;
 import io.surety.protocol.Verdict;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;

@@ -3,8 +3,8 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.FileSizes;
+import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ReadingBatch;

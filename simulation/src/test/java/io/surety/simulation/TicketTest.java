@@ -3,8 +3,8 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.Ticket;
+import io.surety.api.Gateway;
+import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;

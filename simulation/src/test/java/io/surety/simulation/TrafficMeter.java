@@ -1,7 +1,7 @@
 package io.surety.simulation;
 
-import io.surety.cluster.net.Envelope;
-import io.surety.cluster.net.Messenger;
+import io.surety.mesh.Envelope;
+import io.surety.mesh.Messenger;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.bytes.ByteReader;

@@ -49,18 +49,33 @@ class ArchitectureTest {
             entry("consensus", "protocol platform storage"),
             entry("ingest", "protocol platform storage consensus"),
             entry("operators", "protocol platform storage query"),
-            entry("cluster", "protocol platform storage consensus ingest query operators"),
-            entry("server", "protocol platform platform.host query sql cluster"),
+            entry("api", "protocol platform storage consensus query"),
+            entry("mesh", "protocol platform storage consensus query api"),
+            entry("dataflow", "protocol platform storage consensus mesh"),
+            entry("control", "protocol platform storage consensus ingest query operators api mesh dataflow"),
+            entry("cluster", "protocol platform storage consensus ingest query operators api mesh dataflow control"),
+            entry("server", "protocol platform platform.host query sql api control"),
             entry("kafka", "protocol client server"),
             entry("bench", "protocol client workload reference"),
-            entry("cli", "protocol platform platform.host query cluster server client workload bench"),
+            entry("cli", "protocol platform platform.host query api cluster server client workload bench"),
             entry(
                     "simulation",
-                    "protocol platform platform.sim storage consensus ingest query sql operators cluster"
-                            + " workload reference"));
+                    "protocol platform platform.sim storage consensus ingest query sql operators"
+                            + " api mesh dataflow control cluster workload reference"));
 
-    private static final List<String> CORE =
-            List.of("protocol", "platform", "storage", "consensus", "ingest", "query", "operators", "cluster");
+    private static final List<String> CORE = List.of(
+            "protocol",
+            "platform",
+            "storage",
+            "consensus",
+            "ingest",
+            "query",
+            "operators",
+            "api",
+            "mesh",
+            "dataflow",
+            "control",
+            "cluster");
 
     private static final Pattern FORBIDDEN_TYPES = Pattern.compile(String.join(
             "|",
@@ -91,6 +106,10 @@ class ArchitectureTest {
     private static final DescribedPredicate<JavaClass> IN_CORE =
             describe("are in a core module", type -> CORE.contains(moduleOf(type)));
 
+    private static final DescribedPredicate<JavaClass> IN_NODE = describe(
+            "are in a layered module of a node",
+            type -> List.of("dataflow", "control", "cluster").contains(moduleOf(type)));
+
     private static String moduleOf(JavaClass type) {
         return MAY_USE.keySet().stream()
                 .filter(module -> (type.getPackageName() + ".").startsWith("io.surety." + module + "."))
@@ -119,7 +138,7 @@ class ArchitectureTest {
 
     @Test
     void aNodesPackagesFormNoCycle() {
-        slices().matching("io.surety.cluster.(*)..").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.surety.(**)").should().beFreeOfCycles().check(CLASSES.that(IN_NODE));
     }
 
     @Test

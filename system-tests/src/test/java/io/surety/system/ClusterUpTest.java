@@ -2,11 +2,11 @@ package io.surety.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.ClusterStatus;
 import io.surety.cli.http.Documents;
 import io.surety.cli.local.ProcessCluster;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
-import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.surety.cli.http;
 
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.api.RecordReport;
 import io.surety.client.ClusterApi;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.RecordReport;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;

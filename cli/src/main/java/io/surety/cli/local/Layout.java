@@ -1,6 +1,6 @@
 package io.surety.cli.local;
 
-import io.surety.cluster.api.NodeAddress;
+import io.surety.api.NodeAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,6 @@
 package io.surety.cli.local;
 
-import io.surety.cluster.api.NodeAddress;
+import io.surety.api.NodeAddress;
 
 /** The four consecutive ports of a node. */
 public record NodePorts(int http) {

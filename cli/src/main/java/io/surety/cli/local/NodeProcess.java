@@ -2,7 +2,7 @@ package io.surety.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.cluster.api.NodeAddress;
+import io.surety.api.NodeAddress;
 import io.surety.platform.host.DirectoryLock;
 import java.io.IOException;
 import java.net.InetAddress;

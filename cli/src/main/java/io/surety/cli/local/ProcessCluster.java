@@ -5,11 +5,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.host.DirectoryLock;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;

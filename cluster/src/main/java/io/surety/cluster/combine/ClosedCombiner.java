@@ -1,10 +1,10 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.dataflow.Milestone;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Nudge;
-import io.surety.cluster.net.Waiters;
+import io.surety.cluster.services.Milestone;
+import io.surety.cluster.services.NodeServices;
+import io.surety.dataflow.feed.Feed;
+import io.surety.mesh.Nudge;
+import io.surety.mesh.Waiters;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;

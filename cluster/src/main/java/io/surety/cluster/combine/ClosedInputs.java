@@ -1,14 +1,14 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.FeedReader;
-import io.surety.cluster.net.Answer;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.ClusterClock;
-import io.surety.cluster.net.Rpc;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.tree.Branch;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.FeedReader;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Rpc;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;

@@ -1,8 +1,8 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Method;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
 import io.surety.storage.Span;

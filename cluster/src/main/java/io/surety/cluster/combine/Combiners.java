@@ -1,11 +1,11 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.load.LoadMeter;
-import io.surety.cluster.load.Work;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.load.LoadMeter;
+import io.surety.dataflow.load.Work;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.HashRange;

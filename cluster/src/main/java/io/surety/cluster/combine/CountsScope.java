@@ -1,11 +1,11 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.tree.Branch;
 import io.surety.cluster.tree.CombiningTree;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.counts.ValueRange;
 import io.surety.protocol.HashRange;
 import java.util.List;

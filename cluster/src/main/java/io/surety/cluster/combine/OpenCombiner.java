@@ -1,8 +1,8 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.PartitionCalls.Piece;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.PartitionCalls.Piece;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.HeapBudget;

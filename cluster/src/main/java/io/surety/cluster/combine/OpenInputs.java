@@ -1,13 +1,13 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.dataflow.PartitionCalls.Piece;
-import io.surety.cluster.net.Answer;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Rpc;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.cluster.services.PartitionCalls.Piece;
 import io.surety.cluster.tree.Branch;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.mesh.Rpc;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;

@@ -1,17 +1,17 @@
 package io.surety.cluster.gateway;
 
-import io.surety.cluster.api.StreamsView;
-import io.surety.cluster.api.Waited;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.control.ControlView;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.ClusterClock;
-import io.surety.cluster.net.Links;
+import io.surety.api.StreamsView;
+import io.surety.api.Waited;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.ingest.Receipt;
 import io.surety.ingest.Stamp;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;

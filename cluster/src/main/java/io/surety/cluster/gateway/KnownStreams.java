@@ -1,8 +1,8 @@
 package io.surety.cluster.gateway;
 
-import io.surety.cluster.api.StreamsView;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.StreamEntry;
+import io.surety.api.StreamsView;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.protocol.Sighting;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.surety.cluster.gateway;
 
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.OtherServers;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Identity;
-import io.surety.cluster.net.Links;
-import io.surety.cluster.net.Method;
+import io.surety.api.NodeAddress;
+import io.surety.api.OtherServers;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Identity;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import java.util.Collections;

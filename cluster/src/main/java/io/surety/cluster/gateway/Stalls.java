@@ -1,9 +1,9 @@
 package io.surety.cluster.gateway;
 
-import io.surety.cluster.api.StreamsView;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.control.ControlView;
-import io.surety.cluster.net.Links;
+import io.surety.api.StreamsView;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.ControlState;
+import io.surety.mesh.Links;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package io.surety.cluster.hosting;
 
-import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.load.BackgroundPace;
-import io.surety.cluster.net.ClusterClock;
-import io.surety.cluster.net.Links;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
 import java.util.List;
 
 /** Around each close, has the groups' leaders watched closely and background work put off. Used on the main loop. */

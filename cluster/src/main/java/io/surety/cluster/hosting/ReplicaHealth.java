@@ -1,14 +1,14 @@
 package io.surety.cluster.hosting;
 
-import io.surety.cluster.catalog.Part;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.dataflow.Hosted;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.load.DiskWatch;
-import io.surety.cluster.load.LoadMeter;
-import io.surety.cluster.load.NodeLoad;
-import io.surety.cluster.load.Weight;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.Hosted;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.Part;
+import io.surety.dataflow.load.DiskWatch;
+import io.surety.dataflow.load.LoadMeter;
+import io.surety.dataflow.load.NodeLoad;
+import io.surety.dataflow.load.Weight;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.surety.cluster.kept;
 
-import io.surety.cluster.api.KeptBatches.Batch;
-import io.surety.cluster.api.KeptBatches.Shelf;
-import io.surety.cluster.api.KeptBatches.Space;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Method;
+import io.surety.api.KeptBatches.Batch;
+import io.surety.api.KeptBatches.Shelf;
+import io.surety.api.KeptBatches.Space;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
 import io.surety.platform.Network;
 import java.util.List;
 

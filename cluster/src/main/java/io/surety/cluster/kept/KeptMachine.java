@@ -1,10 +1,10 @@
 package io.surety.cluster.kept;
 
-import io.surety.cluster.api.KeptBatches.Batch;
-import io.surety.cluster.api.KeptBatches.Space;
-import io.surety.cluster.load.BackgroundPace;
-import io.surety.cluster.net.Async;
+import io.surety.api.KeptBatches.Batch;
+import io.surety.api.KeptBatches.Space;
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;

@@ -1,14 +1,14 @@
 package io.surety.cluster.kept;
 
-import io.surety.cluster.api.KeptBatches;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.KeptEntry;
-import io.surety.cluster.control.ControlCalls;
-import io.surety.cluster.control.ControlView;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Leaders;
-import io.surety.cluster.net.Method;
+import io.surety.api.KeptBatches;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlCalls;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.KeptEntry;
+import io.surety.mesh.Async;
+import io.surety.mesh.Leaders;
+import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.surety.cluster.kept;
 
-import io.surety.cluster.api.KeptBatches.Batch;
-import io.surety.cluster.net.Async;
+import io.surety.api.KeptBatches.Batch;
+import io.surety.mesh.Async;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.storage.CheckedFile;

@@ -1,7 +1,7 @@
 package io.surety.cluster.kept;
 
-import io.surety.cluster.api.KeptBatches.Batch;
-import io.surety.cluster.net.Codec;
+import io.surety.api.KeptBatches.Batch;
+import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Links;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.mesh.Async;
+import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

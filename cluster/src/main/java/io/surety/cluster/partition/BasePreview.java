@@ -1,8 +1,8 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Waiters;
+import io.surety.dataflow.feed.Feed;
+import io.surety.mesh.Async;
+import io.surety.mesh.Waiters;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.dataflow.Guards;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.Guards;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.dataflow.feed.Feed;
 import io.surety.ingest.Partition;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.HeapBudget;

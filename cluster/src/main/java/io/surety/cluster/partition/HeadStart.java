@@ -1,10 +1,10 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.load.PartLoop;
-import io.surety.cluster.load.Work;
-import io.surety.cluster.net.ClusterClock;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.dataflow.load.Work;
 import io.surety.ingest.Partition;
+import io.surety.mesh.ClusterClock;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;

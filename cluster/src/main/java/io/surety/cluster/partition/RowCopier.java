@@ -1,9 +1,9 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.Placement;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.Placement;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.load.PartLoop;
-import io.surety.cluster.load.Urgency;
-import io.surety.cluster.load.Work;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.dataflow.load.Urgency;
+import io.surety.dataflow.load.Work;
 import io.surety.platform.Loop;
 import org.jspecify.annotations.Nullable;
 

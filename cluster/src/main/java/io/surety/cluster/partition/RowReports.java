@@ -1,9 +1,9 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.dataflow.FailedSlides;
-import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.Feed;
+import io.surety.cluster.services.FailedSlides;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.Feed;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;

@@ -1,6 +1,6 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.catalog.TaskEntry;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.storage.Span;

@@ -1,6 +1,6 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.feed.Feed;
+import io.surety.dataflow.feed.Feed;
 
 /**
  * Judges the replica that rows are copied from, by the reads that brought none. Taking over from it costs CPU that is

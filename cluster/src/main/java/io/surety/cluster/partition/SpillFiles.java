@@ -1,13 +1,13 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Answer;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Method;
+import io.surety.cluster.services.NodeServices;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.ingest.SpillPlace;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.storage.SlideLog;

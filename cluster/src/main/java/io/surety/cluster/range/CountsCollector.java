@@ -1,14 +1,14 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.combine.ClosedInputs;
 import io.surety.cluster.combine.CountsScope;
-import io.surety.cluster.dataflow.Milestone;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.dataflow.Slices;
-import io.surety.cluster.feed.Feed;
+import io.surety.cluster.services.Milestone;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.cluster.services.Slices;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.Feed;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;

@@ -1,6 +1,6 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.net.Async;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.Lookahead;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.platform.HeapBudget;

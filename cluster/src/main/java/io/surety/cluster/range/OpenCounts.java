@@ -1,11 +1,11 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.combine.CountsScope;
 import io.surety.cluster.combine.OpenInputs;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Async;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;

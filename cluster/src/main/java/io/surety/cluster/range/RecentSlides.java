@@ -1,6 +1,6 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.cluster.services.RangeCalls;
 import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;
 import java.util.ArrayList;

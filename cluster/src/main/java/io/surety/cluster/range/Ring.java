@@ -1,6 +1,6 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.feed.FeedId;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.storage.SlideLog;
 import java.util.function.LongSupplier;
 

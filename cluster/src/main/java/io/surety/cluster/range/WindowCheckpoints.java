@@ -1,6 +1,6 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.dataflow.CheckpointFile;
+import io.surety.cluster.services.CheckpointFile;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;

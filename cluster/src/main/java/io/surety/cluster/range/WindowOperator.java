@@ -1,10 +1,10 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.dataflow.Slices;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Waiters;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.cluster.services.Slices;
+import io.surety.dataflow.feed.Feed;
+import io.surety.mesh.Async;
+import io.surety.mesh.Waiters;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;

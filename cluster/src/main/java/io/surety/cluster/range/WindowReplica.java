@@ -1,8 +1,8 @@
 package io.surety.cluster.range;
 
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.dataflow.Guards;
-import io.surety.cluster.dataflow.OperatorHeap;
+import io.surety.cluster.services.Guards;
+import io.surety.cluster.services.OperatorHeap;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -1,7 +1,7 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayDeque;

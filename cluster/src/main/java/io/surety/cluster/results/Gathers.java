@@ -1,12 +1,12 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.dataflow.GatherCalls;
-import io.surety.cluster.dataflow.Guards;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.load.Work;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.GatherCalls;
+import io.surety.cluster.services.Guards;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.load.Work;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ResultQuery;
 import io.surety.protocol.ScopedId;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.ResultsGoneException;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.Selection;
 import io.surety.protocol.SuretyException;

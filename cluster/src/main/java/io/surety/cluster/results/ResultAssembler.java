@@ -1,9 +1,9 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.ResultHeader;
-import io.surety.cluster.feed.FeedId;
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.RowView;
 import io.surety.protocol.ErrorCode;

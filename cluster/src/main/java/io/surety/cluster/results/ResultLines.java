@@ -1,7 +1,7 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.control.ResultHeader;
+import io.surety.api.ResultQuery;
+import io.surety.control.ResultHeader;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.RowView;

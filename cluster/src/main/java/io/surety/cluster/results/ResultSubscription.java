@@ -1,11 +1,11 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.api.Subscription;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.Nudge;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ControlState;
+import io.surety.mesh.Nudge;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;

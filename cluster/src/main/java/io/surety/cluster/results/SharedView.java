@@ -1,15 +1,15 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.catalog.TaskStop;
-import io.surety.cluster.dataflow.Milestone;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Defects;
-import io.surety.cluster.net.Nudge;
+import io.surety.api.ResultsGoneException;
+import io.surety.cluster.services.Milestone;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.TaskStop;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Defects;
+import io.surety.mesh.Nudge;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.Selection;
 import io.surety.operators.rows.ViewTooLargeException;

@@ -1,13 +1,13 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.ControlCalls;
-import io.surety.cluster.control.ControlView;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Peers;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlCalls;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.mesh.Async;
+import io.surety.mesh.Peers;
 import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;

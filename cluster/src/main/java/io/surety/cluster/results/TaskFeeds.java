@@ -1,15 +1,15 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedReader;
-import io.surety.cluster.feed.Mark;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Nudge;
-import io.surety.cluster.net.Peers;
+import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedReader;
+import io.surety.dataflow.feed.Mark;
+import io.surety.mesh.Async;
+import io.surety.mesh.Nudge;
+import io.surety.mesh.Peers;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;

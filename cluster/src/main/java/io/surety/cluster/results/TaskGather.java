@@ -1,15 +1,15 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.dataflow.FailedSlides;
-import io.surety.cluster.dataflow.GatherCalls;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.OperatorHeap;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Nudge;
-import io.surety.cluster.net.Waiters;
+import io.surety.cluster.services.FailedSlides;
+import io.surety.cluster.services.GatherCalls;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.OperatorHeap;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.Feed;
+import io.surety.mesh.Nudge;
+import io.surety.mesh.Waiters;
 import io.surety.operators.rows.ViewTooLargeException;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;

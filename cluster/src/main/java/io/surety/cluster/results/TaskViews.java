@@ -1,10 +1,10 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.load.Work;
-import io.surety.cluster.load.WorkerLoop;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.load.Work;
+import io.surety.dataflow.load.WorkerLoop;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;

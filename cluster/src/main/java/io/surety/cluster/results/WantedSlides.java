@@ -1,7 +1,7 @@
 package io.surety.cluster.results;
 
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.catalog.TaskEntry;
+import io.surety.api.ResultQuery;
+import io.surety.control.catalog.TaskEntry;
 import java.util.Objects;
 
 /** Counts through the results that a query asks for. */

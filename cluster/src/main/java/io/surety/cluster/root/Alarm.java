@@ -1,6 +1,6 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.net.ClusterClock;
+import io.surety.mesh.ClusterClock;
 import io.surety.platform.Loop;
 import org.jspecify.annotations.Nullable;
 

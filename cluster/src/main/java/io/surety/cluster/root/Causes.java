@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.catalog.Overload;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.net.ClusterClock;
-import io.surety.cluster.net.Links;
+import io.surety.api.NodeAddress;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.Overload;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
 import java.time.Instant;
 
 /** Remembers what has held up one task's results, to word the causes on their labels. */

@@ -1,10 +1,10 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.HeldSlides;
-import io.surety.cluster.control.ResultHeader;
-import io.surety.cluster.dataflow.FailedSlides;
+import io.surety.cluster.services.FailedSlides;
+import io.surety.control.HeldSlides;
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
 import io.surety.platform.Loop;
 import io.surety.query.manifest.Contract;

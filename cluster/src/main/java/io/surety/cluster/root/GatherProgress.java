@@ -1,10 +1,10 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.dataflow.FailedSlides;
-import io.surety.cluster.dataflow.GatherCalls;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.FailedSlides;
+import io.surety.cluster.services.GatherCalls;
+import io.surety.cluster.services.NodeServices;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.GlobalWindow;
-import io.surety.cluster.catalog.TaskEntry;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
 import io.surety.query.plan.GlobalAggregate;
 import java.util.ArrayList;

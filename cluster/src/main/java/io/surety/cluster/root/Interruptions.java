@@ -1,6 +1,6 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.net.Links;
+import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.Mark;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.List;

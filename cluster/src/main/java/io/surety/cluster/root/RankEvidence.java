@@ -1,6 +1,6 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.cluster.services.RangeCalls;
 import io.surety.operators.counts.RankBounds;
 import java.math.BigDecimal;
 

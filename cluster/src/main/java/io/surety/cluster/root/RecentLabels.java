@@ -1,10 +1,10 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.api.Achieved;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.ControlMachine;
-import io.surety.cluster.control.ResultHeader;
-import io.surety.cluster.feed.FeedId;
+import io.surety.api.Achieved;
+import io.surety.control.ControlMachine;
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;

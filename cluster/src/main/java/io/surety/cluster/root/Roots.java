@@ -1,14 +1,14 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.catalog.TaskStop;
-import io.surety.cluster.control.ControlCalls;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.ClusterClock;
+import io.surety.api.ClusterStatus;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlCalls;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.TaskStop;
+import io.surety.mesh.ClusterClock;
 import io.surety.query.manifest.Replanner;
 import java.time.Instant;
 import java.util.HashMap;

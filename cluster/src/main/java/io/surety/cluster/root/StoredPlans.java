@@ -1,14 +1,14 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.catalog.Draft;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.catalog.TaskStop;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Defects;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.TaskStop;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
+import io.surety.mesh.Defects;
 import io.surety.platform.Platform;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Replanner;

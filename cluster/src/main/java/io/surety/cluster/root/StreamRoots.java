@@ -1,14 +1,14 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.catalog.GlobalWindow;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.ControlReplica;
-import io.surety.cluster.dataflow.Guards;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.load.Work;
-import io.surety.cluster.net.Nudge;
+import io.surety.cluster.services.Guards;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlReplica;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.load.Work;
+import io.surety.mesh.Nudge;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

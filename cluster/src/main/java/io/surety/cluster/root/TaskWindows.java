@@ -1,8 +1,8 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.GlobalWindow;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.net.Async;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Async;
 import io.surety.operators.Globals;
 import io.surety.operators.GlobalsBuilder;
 import io.surety.platform.Loop;

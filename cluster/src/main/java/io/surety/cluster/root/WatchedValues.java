@@ -1,7 +1,7 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.ValueCell;
 import io.surety.platform.Loop;
 import java.util.ArrayList;

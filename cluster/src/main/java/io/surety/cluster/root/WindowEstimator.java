@@ -1,13 +1,13 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.net.Answer;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Identity;
-import io.surety.cluster.net.Rpc;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.mesh.Identity;
+import io.surety.mesh.Rpc;
 import io.surety.operators.counts.RankBounds;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;

@@ -1,13 +1,13 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.catalog.CountsEntry;
-import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.dataflow.Milestone;
-import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.net.Answer;
-import io.surety.cluster.net.Async;
+import io.surety.api.NodeAddress;
+import io.surety.cluster.services.Milestone;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.RankBounds;
 import io.surety.operators.counts.WindowTotal;
 import io.surety.platform.HeapBudget;

@@ -1,6 +1,6 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.control.catalog.GlobalWindow;
 import io.surety.operators.Globals;
 import io.surety.operators.GlobalsBuilder;
 import io.surety.query.plan.GlobalAggregate;

@@ -1,7 +1,7 @@
 package io.surety.cluster.tree;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.StreamEntry;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.protocol.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;

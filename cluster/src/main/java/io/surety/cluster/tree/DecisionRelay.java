@@ -1,13 +1,13 @@
 package io.surety.cluster.tree;
 
-import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.control.ControlView;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedReader;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Links;
-import io.surety.cluster.net.Method;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedReader;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.protocol.Routing;

@@ -1,11 +1,11 @@
 package io.surety.cluster.tree;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.feed.Feed;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Nudge;
 import io.surety.cluster.tree.PartitionPoll.Ask;
 import io.surety.cluster.tree.PartitionPoll.Part;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.Feed;
+import io.surety.mesh.Async;
+import io.surety.mesh.Nudge;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.surety.cluster.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.KeptBatches.Shelf;
-import io.surety.cluster.api.KeptBatches.Space;
-import io.surety.cluster.load.BackgroundPace;
-import io.surety.cluster.net.Async;
+import io.surety.api.KeptBatches.Shelf;
+import io.surety.api.KeptBatches.Space;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.SimulatedMachine;

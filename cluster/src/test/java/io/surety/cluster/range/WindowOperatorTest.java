@@ -3,9 +3,9 @@ package io.surety.cluster.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.Simulation;

@@ -2,8 +2,8 @@ package io.surety.cluster.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.catalog.PartitionEntry;
-import io.surety.cluster.catalog.Placement;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
 import io.surety.protocol.HashRange;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.surety.server.explain;
 
-import io.surety.cluster.catalog.GlobalWindow;
-import io.surety.cluster.planning.StateEstimate;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.planning.StateEstimate;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;

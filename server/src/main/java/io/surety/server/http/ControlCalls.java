@@ -1,8 +1,8 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.NodeAddress;
-import io.surety.cluster.api.Ticket;
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;

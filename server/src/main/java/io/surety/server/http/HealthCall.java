@@ -1,6 +1,6 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.protocol.SuretyException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

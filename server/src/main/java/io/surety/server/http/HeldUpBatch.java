@@ -1,6 +1,6 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.StreamsView;
+import io.surety.api.StreamsView;
 import io.surety.protocol.FutureDetails;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;

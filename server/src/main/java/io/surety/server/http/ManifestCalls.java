@@ -1,8 +1,8 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.Ticket;
+import io.surety.api.Applied;
+import io.surety.api.Gateway;
+import io.surety.api.Ticket;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;

@@ -2,7 +2,7 @@ package io.surety.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;

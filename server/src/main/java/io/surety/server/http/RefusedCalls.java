@@ -1,6 +1,6 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.server.access.Role;
 import io.surety.server.kept.KeptLines;
 import io.surety.server.request.MemoryBudget;

@@ -1,6 +1,6 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Subscription;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.server.request.Failures;

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Subscription;
 import io.surety.server.request.Failures;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

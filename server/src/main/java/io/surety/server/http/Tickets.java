@@ -1,7 +1,7 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.Ticket;
+import io.surety.api.Gateway;
+import io.surety.api.Ticket;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;

@@ -1,6 +1,6 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Waited;
+import io.surety.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

@@ -1,7 +1,7 @@
 package io.surety.server.kept;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.KeptBatches;
+import io.surety.api.Gateway;
+import io.surety.api.KeptBatches;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;

@@ -1,8 +1,8 @@
 package io.surety.server.kept;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.KeptBatches.Shelf;
-import io.surety.cluster.api.KeptBatches.Space;
+import io.surety.api.Gateway;
+import io.surety.api.KeptBatches.Shelf;
+import io.surety.api.KeptBatches.Space;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.concurrent.CompletableFuture;

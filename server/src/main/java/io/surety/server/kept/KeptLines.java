@@ -1,7 +1,7 @@
 package io.surety.server.kept;
 
-import io.surety.cluster.api.KeptBatches;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.KeptBatches;
+import io.surety.api.Subscription;
 import io.surety.query.Json;
 import io.surety.server.request.MemoryBudget;
 import java.io.ByteArrayOutputStream;

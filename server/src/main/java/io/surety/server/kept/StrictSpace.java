@@ -1,7 +1,7 @@
 package io.surety.server.kept;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.KeptBatches.Space;
+import io.surety.api.Gateway;
+import io.surety.api.KeptBatches.Space;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;

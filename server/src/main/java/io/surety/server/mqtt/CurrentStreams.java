@@ -1,6 +1,6 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.server.request.Failures;
 import java.util.ArrayList;
 import java.util.List;

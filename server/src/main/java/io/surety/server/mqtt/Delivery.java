@@ -1,6 +1,6 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.StreamsView;
+import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.kept.KeptMessage;

@@ -1,6 +1,6 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.OtherServers;
+import io.surety.api.OtherServers;
 import io.surety.query.Json;
 import io.surety.server.mqtt.Resends.Question;
 import io.surety.server.mqtt.Resends.Reply;

@@ -1,6 +1,6 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.OtherServers;
+import io.surety.api.OtherServers;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;

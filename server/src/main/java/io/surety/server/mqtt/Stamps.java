@@ -1,6 +1,6 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.OtherServers.Rank;
+import io.surety.api.OtherServers.Rank;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;

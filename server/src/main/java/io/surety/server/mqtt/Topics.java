@@ -1,7 +1,7 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.StreamsView;
+import io.surety.api.Gateway;
+import io.surety.api.StreamsView;
 import io.surety.protocol.SuretyException;
 import io.surety.server.kept.Keeping;
 import io.surety.server.request.Failures;

@@ -1,7 +1,7 @@
 package io.surety.server.request;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.StreamsView;
+import io.surety.api.Gateway;
+import io.surety.api.StreamsView;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.surety.server.request;
 
-import io.surety.cluster.api.ResultsGoneException;
+import io.surety.api.ResultsGoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;

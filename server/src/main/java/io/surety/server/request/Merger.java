@@ -1,6 +1,6 @@
 package io.surety.server.request;
 
-import io.surety.cluster.api.Waited;
+import io.surety.api.Waited;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;

@@ -1,6 +1,6 @@
 package io.surety.server.watch;
 
-import io.surety.cluster.api.Refusals;
+import io.surety.api.Refusals;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;

@@ -3,7 +3,7 @@ package io.surety.server.watch;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.surety.cluster.api.Refusals;
+import io.surety.api.Refusals;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.Verdict;
 import java.util.Arrays;

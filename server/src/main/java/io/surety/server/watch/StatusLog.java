@@ -1,8 +1,8 @@
 package io.surety.server.watch;
 
-import io.surety.cluster.api.Achieved;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Achieved;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

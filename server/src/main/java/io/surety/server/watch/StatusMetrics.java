@@ -4,8 +4,8 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.surety.cluster.api.Achieved;
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.Achieved;
+import io.surety.api.ClusterStatus;
 import java.util.HashMap;
 import java.util.Map;
 

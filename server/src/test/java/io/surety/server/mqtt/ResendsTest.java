@@ -2,7 +2,7 @@ package io.surety.server.mqtt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.OtherServers;
+import io.surety.api.OtherServers;
 import io.surety.query.Json;
 import io.surety.server.mqtt.Resends.Progress;
 import io.surety.server.mqtt.Resends.Sender;

@@ -2,7 +2,7 @@ package io.surety.server.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Refusals;
+import io.surety.api.Refusals;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;

@@ -2,11 +2,11 @@ package io.surety.server.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cluster.api.Achieved;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.ClusterStatus.Decision;
-import io.surety.cluster.api.ClusterStatus.TaskStatus;
-import io.surety.cluster.api.NodeAddress;
+import io.surety.api.Achieved;
+import io.surety.api.ClusterStatus;
+import io.surety.api.ClusterStatus.Decision;
+import io.surety.api.ClusterStatus.TaskStatus;
+import io.surety.api.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

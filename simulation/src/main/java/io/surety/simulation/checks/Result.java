@@ -1,6 +1,6 @@
 package io.surety.simulation.checks;
 
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ResultQuery;
 import io.surety.query.Json;
 import io.surety.simulation.history.Session;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.surety.simulation.checks;
 
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.ClusterStatus;
 import io.surety.simulation.setup.Task;
 import java.util.Collection;
 import java.util.Map;

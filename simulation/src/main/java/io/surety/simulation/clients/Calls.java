@@ -1,6 +1,6 @@
 package io.surety.simulation.clients;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.SuretyException;
 import io.surety.simulation.SimulatedCluster;

@@ -1,8 +1,8 @@
 package io.surety.simulation.clients;
 
-import io.surety.cluster.api.Applied;
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;

@@ -1,6 +1,6 @@
 package io.surety.simulation.clients;
 
-import io.surety.cluster.api.Applied;
+import io.surety.api.Applied;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;

@@ -1,8 +1,8 @@
 package io.surety.simulation.clients;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.Subscription;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;

@@ -1,9 +1,9 @@
 package io.surety.simulation.clients;
 
-import io.surety.cluster.api.Gateway;
-import io.surety.cluster.api.ResultQuery;
-import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.api.Subscription;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;

@@ -1,6 +1,6 @@
 package io.surety.simulation.faults;
 
-import io.surety.cluster.api.Gateway;
+import io.surety.api.Gateway;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ErrorCode;

@@ -1,6 +1,6 @@
 package io.surety.simulation.faults;
 
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.ClusterStatus;
 import io.surety.simulation.clients.Calls;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.surety.simulation.faults;
 
-import io.surety.cluster.api.DisplacedException;
+import io.surety.api.DisplacedException;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;

@@ -1,7 +1,7 @@
 package io.surety.simulation.history;
 
-import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.Gateway;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.setup.Setup;

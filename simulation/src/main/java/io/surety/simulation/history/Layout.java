@@ -1,6 +1,6 @@
 package io.surety.simulation.history;
 
-import io.surety.cluster.api.ClusterStatus;
+import io.surety.api.ClusterStatus;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.surety.simulation.history;
 
-import io.surety.cluster.api.ResultQuery;
+import io.surety.api.ResultQuery;
 import io.surety.simulation.setup.Task;
 import java.util.ArrayList;
 import java.util.List;

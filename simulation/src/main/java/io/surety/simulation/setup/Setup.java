@@ -1,7 +1,7 @@
 package io.surety.simulation.setup;
 
-import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.NodeSettings;
+import io.surety.api.FileSizes;
+import io.surety.api.NodeSettings;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;

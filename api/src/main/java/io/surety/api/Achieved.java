@@ -1,0 +1,23 @@
+package io.surety.api;
+
+/**
+ * The labels of a task's results for the 60 seconds that end with its newest.
+ *
+ * @param ceilingMs that of the newest; 0 where ceilings do not apply, and the delays are then 0 too
+ * @param delayMs from the newest result's window_end to its decision
+ * @param failed those at which the query failed
+ * @param cause why the last delayed or degraded one was so; empty if there is none
+ *
+ */
+public record Achieved(
+        int results,
+        int approximate,
+        int degraded,
+        int delayed,
+        int failed,
+        double maxRankError,
+        double minCoverage,
+        long ceilingMs,
+        long delayMs,
+        long maxDelayMs,
+        String cause) {}

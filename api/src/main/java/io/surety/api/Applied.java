@@ -1,0 +1,23 @@
+package io.surety.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to a manifest. */
+public record Applied(List<Change> streams, List<Change> tasks) {
+    /**
+     * What became of one stream or task.
+     *
+     * @param action created, updated or unchanged
+     * @param fromSlide the first window_end that the change affects, if known yet. If unchanged, that of the last change
+     *     of terms or contract, since its reply may have been lost.
+     */
+    public record Change(
+            String name, String action, @Nullable Long fromSlide) {
+
+        /** The same change, which may have been put off to a later slide. */
+        public Change adoptedAt(long slide) {
+            return fromSlide == null || slide <= fromSlide ? this : new Change(name, action, slide);
+        }
+    }
+}

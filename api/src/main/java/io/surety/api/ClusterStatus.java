@@ -1,0 +1,151 @@
+package io.surety.api;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.surety.protocol.HashRange;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's view of the cluster.
+ *
+ * @param serving whether this node has caught up, so that another may be restarted
+ * @param healthy whether clients should use it: it has caught up, but for any tasks that lack heap
+ * @param reasons why it has not caught up
+ * @param diskFreeBytes on this node
+ */
+public record ClusterStatus(
+        NodeAddress node,
+        boolean serving,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean healthy,
+        List<String> reasons,
+        @Nullable String cluster,
+        boolean singleMachine,
+        @Nullable String controller,
+        List<NodeStatus> nodes,
+        List<StreamStatus> streams,
+        List<TaskStatus> tasks,
+        List<String> missingReplicas,
+        List<Decision> decisions,
+        long diskFreeBytes) {
+
+    /**
+     * A node, whose state is up, unreachable, draining, drained or removed.
+     *
+     * @param cpu from 0 to 1, how busy it was at the last survey; null if it or the controller did not answer
+     * @param drained whether it has been drained of everything. If it is unreachable too, that is its state, since it
+     *     counts towards the majority until it is removed.
+     */
+    public record NodeStatus(
+            String id,
+            String url,
+            String zone,
+            String state,
+            @Nullable Double cpu,
+            boolean drained) {}
+
+    /**
+     * A stream's clock, refusals and placement.
+     *
+     * @param now in epoch seconds; null until a manual clock starts
+     * @param held null if no second is, or while the controller does not answer
+     * @param refused null while the controller does not answer
+     */
+    public record StreamStatus(
+            String name,
+            String clock,
+            @Nullable BigDecimal now,
+            @Nullable Refused refused,
+            @Nullable Held held,
+            List<PartitionStatus> partitions,
+            List<RangeStatus> valueRanges) {}
+
+    /**
+     * The slides that some partitions keep open for their backlog, and why the first is.
+     *
+     * @param until in epoch seconds, when the first closes at the latest
+     */
+    public record Held(long first, long last, BigDecimal until, List<Integer> partitions, String cause) {}
+
+    /** What all nodes have refused since a stream was created, by reason: single readings, and whole requests. */
+    public record Refused(SortedMap<String, Long> readings, SortedMap<String, Long> requests) {}
+
+    /**
+     * Where a partition lives.
+     *
+     * @param state preparing while it copies from its parent, then current, and retired once it is split
+     * @param afterSlide it answers for its keys past this slide; null if from the start, or while preparing
+     * @param lastSlide null until it is retired
+     */
+    public record PartitionStatus(
+            int partition,
+            String state,
+            HashRange hashes,
+            @Nullable Long afterSlide,
+            @Nullable Long lastSlide,
+            List<String> replicas,
+            @Nullable String leader) {}
+
+    /**
+     * Who owns the counts of a measure's unscaled values from low to high, in the slides from {@code fromSlide} on.
+     *
+     * @param load null where every node holds every range
+     */
+    public record RangeStatus(
+            long measure,
+            long low,
+            long high,
+            long fromSlide,
+            List<String> replicas,
+            @Nullable RangeLoad load) {}
+
+    /**
+     * What a value range costs.
+     *
+     * @param estimatedNsPerSlide what its newest slides' counts should take to merge and apply
+     * @param cpuUs by owner, a running total of the CPU time spent on the range
+     */
+    public record RangeLoad(long estimatedNsPerSlide, SortedMap<String, Long> cpuUs) {}
+
+    /**
+     * A task, whose state is running, warming_up, waiting, delayed or failing. Lag counts closed seconds with no result yet.
+     *
+     * @param cause why it is failing; null in the other states
+     * @param id tells it from earlier tasks of its name
+     */
+    public record TaskStatus(
+            String name,
+            String state,
+            @Nullable String cause,
+            @Nullable Long first,
+            @Nullable Long newest,
+            long lagSeconds,
+            @Nullable String waitingFor,
+            @Nullable Achieved recent,
+            SortedMap<String, Long> results,
+            long id) {
+        /** As its root sees it, which is without its part of the record. */
+        public TaskStatus(
+                String name,
+                String state,
+                @Nullable String cause,
+                @Nullable Long first,
+                @Nullable Long newest,
+                long lagSeconds,
+                @Nullable String waitingFor,
+                @Nullable Achieved recent) {
+            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>(), 0);
+        }
+
+        /** With how many results it has had of each {@link Outcome}. */
+        public TaskStatus withResults(long taskId, SortedMap<String, Long> totals) {
+            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId);
+        }
+    }
+
+    /** Something that the controller did, at a time in epoch milliseconds, and why. */
+    public record Decision(long atMs, String action, String cause) {}
+}

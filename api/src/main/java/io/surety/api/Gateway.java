@@ -1,0 +1,101 @@
+package io.surety.api;
+
+import io.surety.platform.HeapBudget;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node offers its clients, whatever their protocol. Any thread may call it. Futures complete on the node's loops,
+ * within seconds, and fail with {@link SuretyException}.
+ */
+public interface Gateway {
+    /** Forms a cluster of these nodes, this one among them. Refused if any of them already belongs to one. */
+    CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine);
+
+    /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
+    CompletableFuture<Void> removeNode(String id);
+
+    /** For one of the changes below. Those that are given none take their own. */
+    CompletableFuture<Ticket> ticket();
+
+    /** Starts moving everything off a node, or with false calls that off. The status shows when it is drained. */
+    CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket);
+
+    default CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return ticket().thenCompose(ticket -> drainNode(id, drain, ticket));
+    }
+
+    CompletableFuture<Manifest> manifest();
+
+    /** The ticket must have been taken before the {@link #manifest} that this one was compiled against was read. */
+    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket);
+
+    /** Only for a manifest that holds whatever else is applied meanwhile. */
+    default CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return Ticket.renewing(this::ticket, ticket -> apply(manifest, dryRun, ticket));
+    }
+
+    CompletableFuture<Void> deleteTask(String name, Ticket ticket);
+
+    default CompletableFuture<Void> deleteTask(String name) {
+        return ticket().thenCompose(ticket -> deleteTask(name, ticket));
+    }
+
+    CompletableFuture<Void> deleteStream(String name, Ticket ticket);
+
+    default CompletableFuture<Void> deleteStream(String name) {
+        return ticket().thenCompose(ticket -> deleteStream(name, ticket));
+    }
+
+    /** Starts or advances a manual clock. Completes once every partition would judge by it. */
+    CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket);
+
+    default CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return ticket().thenCompose(ticket -> advanceClock(stream, nowMs, ticket));
+    }
+
+    /** 0 until this node belongs to a cluster. It never changes after that. */
+    long clusterId();
+
+    /** Costs next to nothing, and is always answered. */
+    StreamsView streams();
+
+    /** Completes once {@link #streams} has every change that was answered before this call. */
+    CompletableFuture<Void> updateStreams();
+
+    KeptBatches kept();
+
+    /** Takes the way in which this server answers the others. That is called on the main loop, and must not block. */
+    OtherServers meetOtherServers(UnaryOperator<byte[]> answers);
+
+    CompletableFuture<StreamRoute> route(String stream);
+
+    /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */
+    CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited);
+
+    /** For a batch that has just come in, or that had no row in the future when it did. */
+    default CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        return ingest(streamId, partition, batch, null);
+    }
+
+    CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
+
+    /** The budget to which requests and replies are charged. */
+    HeapBudget heap();
+
+    /** Where servers count what they refuse to save. */
+    Refusals refusals();
+
+    /** The record of the whole periods in which these two times fall, in epoch milliseconds, and of those between. */
+    CompletableFuture<RecordReport> record(long firstMs, long lastMs);
+
+    /** Never fails. */
+    CompletableFuture<ClusterStatus> status();
+}

@@ -1,0 +1,68 @@
+package io.surety.api;
+
+import io.surety.protocol.HashRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a subscriber asks for. Bounds are inclusive window_ends.
+ *
+ * @param key text for the leading key columns; empty for all rows
+ * @param share only the rows whose keys hash into it are sent
+ */
+public record ResultQuery(
+        @Nullable Long from,
+        @Nullable Long until,
+        Rows rows,
+        long limit,
+        long step,
+        List<String> key,
+        boolean skipEmpty,
+        HashRange share,
+        Tracking tracking) {
+    /** As {@code from}: the task's first result, from which steps then count. */
+    public static final long FIRST = Long.MIN_VALUE;
+
+    /**
+     * What a subscriber needs to go on at another node.
+     *
+     * @param clusterId that of the node, under which progress lines name the task
+     * @param taskId the task that the name must still stand for, or null for any
+     * @param progress whether to send the lines that say where to resume
+     */
+    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+        public static final Tracking NONE = new Tracking(0, null, false);
+    }
+
+    /** A query for results alone. */
+    public ResultQuery(
+            @Nullable Long from,
+            @Nullable Long until,
+            Rows rows,
+            long limit,
+            long step,
+            List<String> key,
+            boolean skipEmpty,
+            HashRange share) {
+        this(from, until, rows, limit, step, key, skipEmpty, share, Tracking.NONE);
+    }
+
+    /** A query for the rows of every partition. */
+    public ResultQuery(
+            @Nullable Long from,
+            @Nullable Long until,
+            Rows rows,
+            long limit,
+            long step,
+            List<String> key,
+            boolean skipEmpty) {
+        this(from, until, rows, limit, step, key, skipEmpty, HashRange.ALL);
+    }
+
+    /** How much of each result's rows is sent. */
+    public enum Rows {
+        ALL,
+        CHANGES,
+        NONE
+    }
+}

@@ -1,0 +1,21 @@
+package io.surety.api;
+
+import io.surety.protocol.Sighting;
+
+/** Since when a batch may have waited. Its sender may have been told `future` by another node meanwhile. */
+public sealed interface Waited {
+    /**
+     * As this node saw it.
+     *
+     * @param since what {@link Gateway#streams} gave as the first of its rows came in
+     * @param whole whether all of them came in then
+     */
+    record InNode(StreamsView since, boolean whole) implements Waited {}
+
+    /**
+     * As its sender says.
+     *
+     * @param whole whether the sender had all of its rows by then
+     */
+    record OnTheWay(Sighting since, boolean whole) implements Waited {}
+}

@@ -1,0 +1,2 @@
+/** What a node offers to the servers in front of it. */
+package io.surety.api;

@@ -1,2 +1,0 @@
-/** What a node offers to the servers in front of it. */
-package io.surety.cluster.api;

@@ -1,2 +1,0 @@
-/** The controller's state, and the pure functions that change it. */
-package io.surety.cluster.catalog;

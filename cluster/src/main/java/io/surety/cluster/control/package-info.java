@@ -1,2 +1,0 @@
-/** The control group, its leader, and each node's view of it. */
-package io.surety.cluster.control;

@@ -1,2 +1,0 @@
-/** What partitions and value ranges are asked, and what their operators share. */
-package io.surety.cluster.dataflow;

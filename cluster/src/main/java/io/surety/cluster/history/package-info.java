@@ -1,2 +1,0 @@
-/** The lasting record of results' outcomes, refusals and node events. */
-package io.surety.cluster.history;

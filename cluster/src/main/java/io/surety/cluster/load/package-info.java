@@ -1,2 +1,0 @@
-/** How busy a node is, and the order in which its workers take their work. */
-package io.surety.cluster.load;

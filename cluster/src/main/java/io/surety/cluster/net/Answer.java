@@ -1,4 +1,0 @@
-package io.surety.cluster.net;
-
-/** A reply, and the replica that gave it. */
-public record Answer<A>(String node, A value) {}

@@ -1,2 +1,0 @@
-/** Reaching other nodes: identity, liveness, time, requests and leaders. */
-package io.surety.cluster.net;

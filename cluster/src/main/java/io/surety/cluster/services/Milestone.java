@@ -1,0 +1,34 @@
+package io.surety.cluster.services;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The steps from a slide's close to its result. With {@code -Dsurety.log.milestones=DEBUG}, each is logged as it ends. */
+public enum Milestone {
+    CLOSED,
+    COMBINED,
+    COLLECTED,
+    TOTALLED,
+    RANKED,
+    /** Globals, and later the header. */
+    DECIDED,
+    GLOBALS_RECEIVED,
+    ROWS_MADE,
+    ROWS_COMPLETE,
+    GATHERED,
+    WRITTEN;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Milestone.class);
+
+    /** The time is the cluster's, so the logs of several machines can be laid side by side. */
+    public void passed(NodeServices services, Object subject, long slide) {
+        if (LOG.isDebugEnabled()) {
+            LOG.debug(
+                    "{} {} slide {} at {}",
+                    this,
+                    subject,
+                    slide,
+                    services.links().clock().nowMs());
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.surety.cluster.services;
+
+import io.surety.control.ControlView;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.dataflow.load.LoadMeter;
+import io.surety.mesh.Links;
+
+/** What every operator on a node works with. */
+public record NodeServices(
+        Links links,
+        ControlView control,
+        FeedStore feeds,
+        FanIn fanIn,
+        BackgroundPace pace,
+        LoadMeter meter,
+        PartitionHeap partitionHeap,
+        OperatorHeap operatorHeap,
+        Guards guards) {}

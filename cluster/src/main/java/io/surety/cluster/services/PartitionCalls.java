@@ -1,0 +1,144 @@
+package io.surety.cluster.services;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.ingest.Extract;
+import io.surety.ingest.Receipt;
+import io.surety.ingest.Sequel;
+import io.surety.ingest.Stamp;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
+import io.surety.operators.Globals;
+import io.surety.operators.counts.ValueRange;
+import io.surety.platform.Network;
+import io.surety.protocol.HashRange;
+import io.surety.storage.Span;
+import java.util.List;
+
+/** What is asked of a partition. */
+public final class PartitionCalls {
+    /** Asks for the counts of one measure and value range in the closed slides past {@code after}. */
+    public record CountsRequest(FeedId blocks, long countsId, ValueRange range, long after) {}
+
+    /** Asks what has changed in the slides that follow, open or not, given the version known of each. */
+    public record OpenRequest(CountsRequest counts, List<Long> knownVersions) {}
+
+    /**
+     * The counts of some of a slide's saved readings, sliced to a range.
+     *
+     * @param version how many readings were counted, or {@link #CLOSED}
+     */
+    public record Piece(long slide, long version, byte[] counts) {
+        public static final long CLOSED = Long.MAX_VALUE;
+    }
+
+    /** Asks how far past {@code after} a task's rows are, up to a limit. */
+    public record RowsRequest(FeedId blocks, long taskId, long after, long limit) {}
+
+    /**
+     * The slide that a partition's rows have reached, how many it has there, and where the query failed on the way.
+     *
+     * @param slideReadings in the newest slide of the result there. Counted only for a request with a limit, and only by
+     *     a replica that has closed that slide; otherwise {@link Globals#UNCOUNTED}.
+     */
+    public record RowsReached(long through, long rowCount, long slideReadings, List<FailedSlides> failures) {}
+
+    /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
+    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped, int mostBytes) {}
+
+    /** A client's batch. */
+    public record Send(Stamp stamp, byte[] batch) {}
+
+    public static final Method<Send, Receipt> INGEST = new Method<>(
+            "ingest",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, send) -> send.stamp.write(out).putBytes(send.batch),
+                    in -> new Send(Stamp.read(in), in.getBytes())),
+            new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
+
+    public static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
+            "partition.extract",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.keys.from())
+                            .putVarint(request.keys.to())
+                            .putSigned(request.after)
+                            .putVarint(request.skipped)
+                            .putVarint(request.mostBytes),
+                    in -> new ExtractRequest(
+                            FeedId.read(in),
+                            new HashRange(in.getVarint(), in.getVarint()),
+                            in.getSigned(),
+                            in.getCount(Integer.MAX_VALUE),
+                            in.getCount(Extract.MAX_BYTES))),
+            new Codec<>((out, extract) -> extract.write(out), Extract::read));
+
+    public static final Method<byte[], byte[]> LEND =
+            new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
+
+    public static final Method<Sequel.Question, Sequel> SEQUEL = new Method<>(
+            "sequel",
+            Network.Lane.URGENT,
+            new Codec<>((out, question) -> question.write(out), Sequel.Question::read),
+            new Codec<>((out, sequel) -> sequel.write(out), Sequel::read));
+
+    public static final Method<CountsRequest, Span> COUNTS = new Method<>(
+            "partition.counts",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.countsId)
+                            .putVarint(request.range.fromBucket())
+                            .putVarint(request.range.toBucket())
+                            .putSigned(request.after),
+                    in -> new CountsRequest(
+                            FeedId.read(in),
+                            in.getVarint(),
+                            new ValueRange(in.getCount(Integer.MAX_VALUE), in.getCount(Integer.MAX_VALUE)),
+                            in.getSigned())),
+            Codec.SPAN);
+
+    public static final Method<OpenRequest, List<Piece>> OPEN_COUNTS = new Method<>(
+            "partition.open-counts",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> {
+                        COUNTS.request().write(out, request.counts);
+                        Codec.LONG.list().write(out, request.knownVersions);
+                    },
+                    in -> new OpenRequest(
+                            COUNTS.request().read(in), Codec.LONG.list().read(in))),
+            new Codec<Piece>(
+                            (out, piece) -> out.putSigned(piece.slide)
+                                    .putVarint(piece.version)
+                                    .putBytes(piece.counts),
+                            in -> new Piece(in.getSigned(), in.getVarint(), in.getBytes()))
+                    .list());
+
+    public static final Method<RowsRequest, RowsReached> ROWS_REACHED = new Method<>(
+            "partition.rows-reached",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.taskId)
+                            .putSigned(request.after)
+                            .putSigned(request.limit),
+                    in -> new RowsRequest(FeedId.read(in), in.getVarint(), in.getSigned(), in.getSigned())),
+            new Codec<>(
+                    (out, reached) -> FailedSlides.LIST.write(
+                            out.putSigned(reached.through)
+                                    .putVarint(reached.rowCount)
+                                    .putSigned(reached.slideReadings),
+                            reached.failures),
+                    in -> new RowsReached(in.getSigned(), in.getVarint(), in.getSigned(), FailedSlides.LIST.read(in))));
+
+    /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
+    public static final Method<RowsRequest, Span> NEXT_ROWS =
+            new Method<>("partition.next-rows", Network.Lane.URGENT, ROWS_REACHED.request(), Codec.SPAN);
+
+    private PartitionCalls() {}
+}

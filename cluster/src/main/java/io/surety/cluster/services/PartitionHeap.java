@@ -1,0 +1,234 @@
+package io.surety.cluster.services;
+
+import io.surety.control.ControlView;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Network;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges partitions to the node's budget, and says how far each may grow: to a few times what is still free. So an idle
+ * partition costs the others nothing, a busy one can take most of the heap, and a flood always leaves room for smaller
+ * neighbours. Any loop may call.
+ *
+ * <p>A follower must hold whatever its leader lets in, so a node that is running short tells those that it shares
+ * partitions with.
+ */
+public final class PartitionHeap {
+    /** One partition alone can take four fifths. */
+    private static final int TIMES_FREE = 4;
+
+    /** Keys are counted with what their tasks will need. They may take this share of the budget. */
+    private static final double KEYS_SHARE = 0.6;
+
+    /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
+    private static final double FLOOR_SHARE = 0.1;
+
+    /** A partition's cached blocks may take one part in so many of what is free, so they shrink before readings are refused. */
+    private static final int CACHE_PARTS = 16;
+
+    /** About how often the readings that a child imports are on one node's heap at once, from its parent to its log. */
+    private static final int IMPORT_COPIES = 8;
+
+    private static final long TICK_MS = 250;
+
+    /** What readings held at their peak is forgotten by half in about three minutes. */
+    private static final double PEAK_KEPT_A_TICK = 0.999;
+
+    private static final long WARNING_LASTS_MS = 1_500;
+
+    private static final Method<Warning, Boolean> WARN =
+            new Method<>("heap.short", Network.Lane.URGENT, Codec.json(Warning.class), Codec.BOOLEAN);
+
+    /** Bytes of heap, and bytes as keys are counted against their share. */
+    public record Amount(long bytes, long keyBytes) {
+        static final Amount NONE = new Amount(0, 0);
+
+        Amount least(Amount other) {
+            return new Amount(Math.min(bytes, other.bytes), Math.min(keyBytes, other.keyBytes));
+        }
+
+        Amount atLeast(long floor) {
+            return new Amount(Math.max(bytes, floor), Math.max(keyBytes, floor));
+        }
+    }
+
+    /** What a node has left for its partitions, and what each may hold regardless. */
+    record Spare(Amount free, long floorBytes) {}
+
+    record Warning(String node, Spare spare) {}
+
+    private record Heard(Spare spare, long untilMs) {}
+
+    private final Links links;
+    private final ControlView control;
+    private final HeapBudget budget;
+    private final AtomicLong keyBytes = new AtomicLong();
+    private final AtomicInteger accounts = new AtomicInteger();
+    private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
+    private long peakBytes;
+
+    /** Called on the main loop. */
+    public PartitionHeap(Links links, ControlView control) {
+        this.links = links;
+        this.control = control;
+        this.budget = links.platform().heap();
+        links.rpc().serve(WARN, warning -> {
+            warnings.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
+            return CompletableFuture.completedFuture(true);
+        });
+        links.platform().mainLoop().schedule(TICK_MS, this::tick);
+    }
+
+    /** One replica's account, used on its loop. */
+    public final class Account {
+        private Amount held = Amount.NONE;
+
+        public Account() {
+            accounts.incrementAndGet();
+        }
+
+        public void close() {
+            hold(Amount.NONE);
+            accounts.decrementAndGet();
+        }
+
+        public Amount held() {
+            return held;
+        }
+
+        public void hold(Amount amount) {
+            budget.charge(HeapBudget.Use.READINGS, amount.bytes - held.bytes);
+            keyBytes.addAndGet(amount.keyBytes - held.keyBytes);
+            held = amount;
+        }
+
+        /** The most that the partition may hold now, given the nodes that it is on. */
+        public Amount allowance(Collection<String> hosts) {
+            Amount most = grownBy(spare(), 1);
+            for (String host : hosts) {
+                Spare heard = heardFrom(host);
+                if (heard != null) {
+                    // Other leaders have the same news, and do not see what this one takes.
+                    most = most.least(grownBy(heard, TIMES_FREE));
+                }
+            }
+            return most;
+        }
+
+        /** An equal part of what is free on the fullest of the nodes that the partition is on. */
+        public long shareOfFreeBytes(Collection<String> hosts) {
+            return sparesOf(hosts).mapToLong(spare -> spare.free.bytes).min().orElseThrow()
+                    / Math.max(1, accounts.get());
+        }
+
+        private Amount grownBy(Spare spare, int takers) {
+            Amount free = spare.free;
+            return new Amount(held.bytes + free.bytes / takers, held.keyBytes + free.keyBytes / takers)
+                    .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
+                    .atLeast(spare.floorBytes);
+        }
+    }
+
+    /** What one partition's cached blocks may take now. */
+    public long mostCachedBytes() {
+        return budget.room(HeapBudget.Use.READINGS) / CACHE_PARTS;
+    }
+
+    /**
+     * How much one step of a split may carry through this node and these. All their children may take one at once, in
+     * half of what is free. It is never nothing, since a child's own seconds cannot close until its imports are in.
+     */
+    public long mostImportBytes(Collection<String> hosts) {
+        long children = Math.max(
+                1,
+                control.map().startedStreams().stream()
+                        .mapToLong(stream -> childrenOn(hosts, stream))
+                        .sum());
+        return sparesOf(hosts)
+                .mapToLong(spare -> spare.floorBytes + spare.free.bytes / 2 / children)
+                .map(bytes -> Math.ceilDiv(bytes, IMPORT_COPIES))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Those that may be importing, to or from one of these nodes. */
+    private static long childrenOn(Collection<String> nodes, StreamEntry stream) {
+        Map<Integer, Boolean> isThere = stream.partitions().stream()
+                .collect(Collectors.toMap(
+                        PartitionEntry::number,
+                        entry -> !Collections.disjoint(nodes, entry.placement().hosts())));
+        return stream.partitions().stream()
+                .filter(child -> child.parent() != null
+                        && isThere.containsKey(child.parent().number()))
+                .filter(child -> isThere.getOrDefault(child.number(), false)
+                        || isThere.getOrDefault(
+                                Objects.requireNonNull(child.parent()).number(), false))
+                .count();
+    }
+
+    /** This node's, and those of the hosts that are running short. */
+    private Stream<Spare> sparesOf(Collection<String> hosts) {
+        return Stream.concat(Stream.of(spare()), hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host))));
+    }
+
+    private @Nullable Spare heardFrom(String host) {
+        Heard heard = warnings.get(host);
+        return heard != null && heard.untilMs > nowMs() ? heard.spare : null;
+    }
+
+    private Spare spare() {
+        return new Spare(
+                new Amount(budget.room(HeapBudget.Use.READINGS), Math.max(0, mostKeyBytes() - keyBytes.get())),
+                (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get()));
+    }
+
+    /** What the keys of all partitions may take, as a {@link Amount} counts them. */
+    public long mostKeyBytes() {
+        return (long) (KEYS_SHARE * budget.limitBytes());
+    }
+
+    private void tick() {
+        peakBytes = Math.max(budget.usedBytes(HeapBudget.Use.READINGS), (long) (peakBytes * PEAK_KEPT_A_TICK));
+        budget.keepForReadings(peakBytes + peakBytes / 2);
+        warnIfShort();
+        links.platform().mainLoop().schedule(TICK_MS, this::tick);
+    }
+
+    private void warnIfShort() {
+        Spare spare = spare();
+        Amount free = spare.free;
+        if (free.bytes < budget.mostForIngest() / 2 || free.keyBytes < mostKeyBytes() / 2) {
+            Warning warning = new Warning(links.self(), spare);
+            control.map().startedStreams().stream()
+                    .flatMap(stream -> stream.partitions().stream())
+                    .map(partition -> partition.placement().hosts())
+                    .filter(hosts -> hosts.contains(links.self()))
+                    .flatMap(Collection::stream)
+                    .distinct()
+                    .filter(node -> !node.equals(links.self()) && links.peers().reachable(node))
+                    .forEach(node -> links.platform()
+                            .mainLoop()
+                            .when(links.rpc().call(node, WARN, warning), _ -> {}, Async::expected));
+        }
+    }
+
+    private long nowMs() {
+        return links.platform().clock().monotonicMs();
+    }
+}

@@ -1,0 +1,109 @@
+package io.surety.control;
+
+import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Request;
+import io.surety.control.history.History;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
+import io.surety.platform.Network;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes ask of the controller. */
+public final class ControlCalls {
+    public static final String GROUP = "control";
+
+    /** The answer to a join from a directory that is superseded, and that the cluster can do without. */
+    static final long SET_ASIDE = -1;
+
+    /** The same, while the cluster is not known to do without it. */
+    static final long STAY_OUT = -2;
+
+    /** The answer to a node that takes itself for new, and has joined before. */
+    static final long NOT_NEW = -3;
+
+    /** @param logs the groups of which the directory has a log */
+    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess, List<String> logs) {}
+
+    /** A manifest to apply, or only to try. */
+    public record Apply(Manifest manifest, boolean dryRun, Request request) {}
+
+    /** A stream or task to delete. */
+    public record Delete(String name, Request request) {}
+
+    /** What a manifest did, and the version that holds it. */
+    public record Outcome(Applied applied, long version) {}
+
+    /** A manual clock's new time. */
+    public record SetClock(String stream, long nowMs, Request request) {}
+
+    /** Whether a node is to give up all that it holds. */
+    public record Drain(String node, boolean drain, Request request) {}
+
+    /** A node to remove, and how many had been removed when that was found safe. */
+    public record Remove(String node, int removedBefore) {}
+
+    /** The last measurement of one value range. */
+    public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
+
+    /** The last slide of a partition that is being split. */
+    public record Fenced(long streamId, int partition, long slide) {}
+
+    /** What only the controller knows. {@code busy} is by node, as last surveyed. */
+    public record Report(
+            String controller,
+            List<ClusterStatus.TaskStatus> tasks,
+            SortedMap<Long, ClusterStatus.Refused> refused,
+            SortedMap<String, ClusterStatus.Held> held,
+            List<String> missingReplicas,
+            List<RangeLoad> rangeLoads,
+            SortedMap<String, Double> busy) {}
+
+    // Each of these replies with a version of the control state that includes the change.
+    static final Method<Join, Long> JOIN = edit("join", Codec.json(Join.class));
+    public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
+    public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
+    public static final Method<String, Long> CHECK_REMOVAL = edit("check-removal", Codec.STRING);
+    public static final Method<Remove, Long> REMOVE_NODE = edit("remove-node", Codec.json(Remove.class));
+    public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
+    public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
+    public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
+    public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
+    public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
+
+    public static final Method<Apply, Outcome> APPLY =
+            new Method<>("apply", Network.Lane.URGENT, Codec.json(Apply.class), Codec.json(Outcome.class));
+    public static final Method<Boolean, Report> REPORT =
+            new Method<>("report", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Report.class));
+
+    /** The whole {@link History}, encoded. */
+    public static final Method<Boolean, byte[]> HISTORY =
+            new Method<>("history", Network.Lane.URGENT, Codec.BOOLEAN, Codec.BYTES);
+
+    /** The slide up to which a task's results are decided. */
+    public static final Method<Long, Long> DECIDED =
+            new Method<>("decided", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
+
+    /** Asked of any control replica, by a control node: its state, once that is newer than the given version. */
+    static final Method<Long, ControlState.Update> WATCH =
+            new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+
+    /** Asked of any node, by one whose controllers do not answer and may all have moved: its copy of the state. */
+    static final Method<Long, ControlState.Update> PEEK =
+            new Method<>("control.peek", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+
+    /** Asked of any node: replies once it acts on the given version. */
+    static final Method<Long, Boolean> CATCH_UP =
+            new Method<>("control.catch-up", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
+
+    private ControlCalls() {}
+
+    private static <Q> Method<Q, Long> edit(String name, Codec<Q> request) {
+        return new Method<>(name, Network.Lane.URGENT, request, Codec.LONG);
+    }
+}

@@ -1,0 +1,259 @@
+package io.surety.control;
+
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.history.Entry;
+import io.surety.control.history.History;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.load.Work;
+import io.surety.dataflow.load.WorkerLoop;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The control group's replicated state: the {@link ControlState}, each task's decided globals and results, and the {@link History}. Every
+ * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
+ */
+public final class ControlMachine implements ReplicatedMachine<Boolean> {
+    private static final int FORMAT_VERSION = 4;
+
+    /** Its maps lack some fields, for which they have defaults, and its snapshots end before the history. */
+    private static final int OLDEST_FORMAT_VERSION = 2;
+
+    private static final int UPDATE = 0;
+    private static final int DECIDE = 1;
+    private static final int RECORD = 2;
+    static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
+
+    private final WorkerLoop loop;
+    private final FeedStore store;
+    private final Runnable onStateChange;
+    private final Map<String, Decided> decided = new TreeMap<>();
+
+    /** Feeds that were opened for a snapshot, of tasks that this replica has yet to hear of. */
+    private final Map<String, Decided> arriving = new TreeMap<>();
+
+    private ControlState state;
+    private History history = History.EMPTY;
+    private boolean deleted;
+
+    /** One feed that the machine writes. */
+    private final class Decided implements Feed.Owner {
+        final Feed feed;
+        long through;
+
+        Decided(FeedId id, long through) {
+            this.through = through;
+            this.feed = store.open(id, loop.forWork(new Work.Task(id.owner())), loop.upkeep(), loop.history(), this);
+        }
+
+        @Override
+        public long writtenThrough() {
+            return through;
+        }
+    }
+
+    /** Slides that a task's root proposes for one of its feeds. */
+    public record Decision(FeedId feed, Span span) {}
+
+    ControlMachine(ControlState founding, WorkerLoop loop, FeedStore store, Runnable onStateChange) {
+        this.state = founding;
+        this.loop = loop;
+        this.store = store;
+        this.onStateChange = onStateChange;
+    }
+
+    static byte[] update(ControlState.Update update) {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(UPDATE);
+        UPDATE_CODEC.write(out, update);
+        return out.toBytes();
+    }
+
+    /** A command that takes all of its decisions, or none. */
+    static byte[] decide(List<Decision> decisions) {
+        ByteWriter out =
+                new ByteWriter().putByte(FORMAT_VERSION).putByte(DECIDE).putVarint(decisions.size());
+        decisions.forEach(decision -> decision.span.write(decision.feed.write(out)));
+        return out.toBytes();
+    }
+
+    static byte[] record(Entry entry) {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(RECORD);
+        Entry.CODEC.write(out, entry);
+        return out.toBytes();
+    }
+
+    History history() {
+        return history;
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    /** The newest decided slide of a started task's globals or results. */
+    public long decidedThrough(FeedId feed) {
+        return of(feed).through;
+    }
+
+    public Feed feed(FeedId feed) {
+        return of(feed).feed;
+    }
+
+    List<Feed> feeds() {
+        return decided.values().stream().map(entry -> entry.feed).toList();
+    }
+
+    void deleteFeeds() {
+        deleted = true;
+        Stream.concat(decided.values().stream(), arriving.values().stream()).forEach(entry -> entry.feed.delete());
+    }
+
+    @Override
+    public Boolean apply(long index, byte[] command) {
+        ByteReader in = open(command);
+        int kind = in.getByte();
+        if (kind == RECORD) {
+            History before = history;
+            history = before.plus(Entry.CODEC.read(in));
+            return history.version() > before.version();
+        }
+        if (kind == DECIDE) {
+            List<Decision> decisions = new ArrayList<>();
+            for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                decisions.add(new Decision(FeedId.read(in), Span.read(in)));
+            }
+            return take(decisions);
+        }
+        ControlState.Update update = UPDATE_CODEC.read(in);
+        if (!update.follows(state)) {
+            return false;
+        }
+        adopt(update);
+        onStateChange.run();
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> snapshot() {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
+        UPDATE_CODEC.write(out, state.since(-1));
+        List<CompletableFuture<Boolean>> forced = new ArrayList<>();
+        for (Decided entry : decided.values()) {
+            out.putSigned(entry.through);
+            forced.add(entry.feed.log().force().thenApply(_ -> true));
+        }
+        History.CODEC.write(out, history);
+        return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
+        ByteReader in = open(snapshot);
+        ClusterMap map = state.apply(UPDATE_CODEC.read(in)).map();
+        if (deleted || map.version() < state.map().version()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        List<CompletableFuture<Boolean>> safe = new ArrayList<>();
+        startsOfFeeds(map).forEach((id, start) -> {
+            Decided entry = decided.containsKey(id.toString())
+                    ? of(id)
+                    : arriving.computeIfAbsent(id.toString(), _ -> new Decided(id, start));
+            safe.add(entry.feed.maySkipTo(in.getSigned(), sender, map.control().replicas()));
+        });
+        return Async.map(loop, Async.all(loop, safe), all -> !all.contains(false));
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ByteReader in = open(snapshot);
+        adopt(UPDATE_CODEC.read(in));
+        for (Decided entry : decided.values()) {
+            entry.through = in.getSigned();
+        }
+        history = in.remaining() == 0 ? History.EMPTY : History.CODEC.read(in);
+        feeds().forEach(Feed::repair);
+        feeds().forEach(Feed::grown);
+        onStateChange.run();
+    }
+
+    private boolean take(List<Decision> decisions) {
+        for (Decision decision : decisions) {
+            Decided entry = decided.get(decision.feed.toString());
+            if (entry == null || entry.through != decision.span.after()) {
+                return false;
+            }
+        }
+        for (Decision decision : decisions) {
+            Decided entry = of(decision.feed);
+            entry.through = decision.span.through();
+            entry.feed.log().overrule(decision.span);
+            entry.feed.grown();
+        }
+        return true;
+    }
+
+    private void adopt(ControlState.Update update) {
+        state = state.apply(update);
+        if (update.map() == null) {
+            return;
+        }
+        Set<String> gone = new TreeSet<>(decided.keySet());
+        startsOfFeeds(state.map()).forEach((id, start) -> {
+            gone.remove(id.toString());
+            decided.computeIfAbsent(
+                    id.toString(),
+                    name -> Objects.requireNonNullElseGet(arriving.remove(name), () -> new Decided(id, start)));
+        });
+        gone.forEach(name -> Objects.requireNonNull(decided.remove(name)).feed.delete());
+        for (Decided entry : List.copyOf(arriving.values())) {
+            if (state.map().taskWasDeleted(entry.feed.id().owner())) {
+                arriving.remove(entry.feed.id().toString());
+                entry.feed.delete();
+            }
+        }
+    }
+
+    /** The slide that each feed starts after, in the order of a snapshot. */
+    private static Map<FeedId, Long> startsOfFeeds(ClusterMap map) {
+        Map<FeedId, Long> starts = new TreeMap<>(Comparator.comparing(FeedId::toString));
+        for (TaskEntry task : map.tasks()) {
+            if (task.first() != null) {
+                starts.put(FeedId.globals(task.id()), task.start());
+                starts.put(FeedId.results(task.id()), task.start());
+            }
+        }
+        return starts;
+    }
+
+    private Decided of(FeedId feed) {
+        return Objects.requireNonNull(decided.get(feed.toString()), feed::toString);
+    }
+
+    private static ByteReader open(byte[] stored) {
+        ByteReader in = new ByteReader(stored);
+        int version = in.getByte();
+        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "the control log has format version " + version + ", which this release cannot read");
+        }
+        return in;
+    }
+}

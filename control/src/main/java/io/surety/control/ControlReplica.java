@@ -1,0 +1,251 @@
+package io.surety.control;
+
+import io.surety.api.ClusterStatus;
+import io.surety.consensus.Group;
+import io.surety.consensus.GroupSpec;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.KeptEntry;
+import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.Partitioning;
+import io.surety.control.catalog.UserEdits;
+import io.surety.control.history.History;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.load.WorkerLoop;
+import io.surety.mesh.Async;
+import io.surety.mesh.Identity;
+import io.surety.mesh.Leaders;
+import io.surety.mesh.Links;
+import io.surety.mesh.Waiters;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of the control group. While it leads, it runs a {@link Controller}. Used on its own loop. */
+public final class ControlReplica {
+    private final Links links;
+    private final WorkerLoop loop;
+    private final Waiters watchers;
+    private final HeldSlides held;
+    private final ControlMachine machine;
+    private final Group<Boolean> group;
+    private final Function<ControlReplica, TaskRoots> rootsFactory;
+    private final Supplier<List<ControlCalls.Remove>> orderedRemovals;
+    private @Nullable Controller controller;
+    private long ledTerm;
+    private long ledSinceMs;
+    private boolean deleted;
+
+    /** The roots of all tasks, which run beside the controller and decide through it. */
+    public interface TaskRoots {
+        void stateChanged();
+
+        List<ClusterStatus.TaskStatus> status();
+
+        List<ControlCalls.RangeLoad> rangeLoads();
+
+        void stop();
+    }
+
+    /** Called on the main loop. */
+    public ControlReplica(
+            Links links,
+            WorkerLoop loop,
+            Identity identity,
+            FeedStore store,
+            Supplier<List<ControlCalls.Remove>> orderedRemovals,
+            Function<ControlReplica, TaskRoots> rootsFactory) {
+        this.links = links;
+        this.loop = loop;
+        this.rootsFactory = rootsFactory;
+        this.orderedRemovals = orderedRemovals;
+        this.watchers = new Waiters(loop);
+        this.held = new HeldSlides(links.platform().clock());
+        this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
+        this.group = links.consensus()
+                .open(
+                        new GroupSpec(
+                                ControlCalls.GROUP,
+                                identity.foundingControllers(),
+                                false,
+                                identity.controllers(),
+                                () -> identity.version() == 0),
+                        machine,
+                        loop);
+        group.onLeaderChange(this::leaderChanged);
+        links.rpc()
+                .serve(
+                        ControlCalls.WATCH,
+                        version -> Async.call(
+                                loop,
+                                () -> watchers.await(
+                                        2 * Feed.WAIT_MS,
+                                        "a change",
+                                        () -> state().version() > version ? state().since(version) : null)));
+        serve(links.leaders().open(ControlCalls.GROUP, group, loop));
+    }
+
+    public WorkerLoop loop() {
+        return loop;
+    }
+
+    public ControlMachine machine() {
+        return machine;
+    }
+
+    public HeldSlides held() {
+        return held;
+    }
+
+    public ControlState state() {
+        return machine.state();
+    }
+
+    /** How long ago this node last became the controller. Cluster time may not have been known then. */
+    public long ledForMs() {
+        return links.platform().clock().monotonicMs() - ledSinceMs;
+    }
+
+    /** Safe on any loop. */
+    public Group<Boolean> group() {
+        return group;
+    }
+
+    /** Commits the decisions unless others were taken first. Only a node in the majority may publish. */
+    public CompletableFuture<Boolean> decide(List<ControlMachine.Decision> decisions) {
+        if (controller != null
+                && (controller.isRedefining() || controller.deletions().holdBack(decisions))) {
+            return Async.unavailable("a stream or task is being changed");
+        }
+        return links.peers().hasMajority()
+                ? group.propose(ControlMachine.decide(decisions))
+                : CompletableFuture.failedFuture(links.peers().cutOffError());
+    }
+
+    /** Commits a change to the control state, if this node leads. */
+    public CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return Async.call(loop, () -> controller().edit(change));
+    }
+
+    public List<String> waitingFor() {
+        return Stream.concat(
+                        Stream.of(state().map().control().waitingFor(links.self(), group.status()))
+                                .filter(Objects::nonNull)
+                                .map(reason -> "control group: " + reason),
+                        machine.feeds().stream().map(Feed::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Called on the main loop. */
+    public void delete() {
+        links.leaders().close(ControlCalls.GROUP);
+        group.delete();
+        loop.executeBeforeAll(() -> {
+            deleted = true;
+            leaderChanged();
+            machine.deleteFeeds();
+        });
+    }
+
+    private void serve(Leaders.Office office) {
+        office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
+        office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
+        office.serve(ControlCalls.JOIN, request -> controller().join(request));
+        office.serve(
+                ControlCalls.CHECK_REMOVAL,
+                node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
+        office.serve(ControlCalls.REMOVE_NODE, order -> controller().remove(order));
+        office.serve(
+                ControlCalls.DRAIN,
+                order -> controller()
+                        .once(
+                                order.request(),
+                                draft -> UserEdits.drain(draft, order.node(), order.drain(), order.request())));
+        office.serve(
+                ControlCalls.DELETE_TASK,
+                order -> controller()
+                        .deletions()
+                        .ofTask(
+                                order.name(),
+                                () -> controller()
+                                        .once(
+                                                order.request(),
+                                                draft -> UserEdits.deleteTask(draft, order.name(), order.request()))));
+        office.serve(
+                ControlCalls.DELETE_STREAM,
+                order -> controller()
+                        .deletions()
+                        .ofStream(() -> controller()
+                                .once(
+                                        order.request(),
+                                        draft -> UserEdits.deleteStream(draft, order.name(), order.request()))));
+        office.serve(
+                ControlCalls.SET_CLOCK,
+                order -> controller()
+                        .edit(draft -> UserEdits.advanceClock(draft, order.stream(), order.nowMs(), order.request())));
+        office.serve(
+                ControlCalls.FENCED,
+                fenced -> controller()
+                        .edit(draft -> Partitioning.recordFence(
+                                draft, fenced.streamId(), fenced.partition(), fenced.slide())));
+        office.serve(ControlCalls.HISTORY, _ -> {
+            History history = machine.history();
+            return Async.call(
+                    links.platform().subscriberLoop(0),
+                    () -> CompletableFuture.completedFuture(History.CODEC.encode(history)));
+        });
+        office.serve(HeldSlides.NOTICE, notice -> {
+            held.hear(notice);
+            return CompletableFuture.completedFuture(true);
+        });
+        office.serve(ControlCalls.APPLY, request -> controller().apply(request));
+        office.serve(
+                ControlCalls.REPORT,
+                _ -> CompletableFuture.completedFuture(controller().report()));
+        office.serve(
+                ControlCalls.DECIDED,
+                id -> CompletableFuture.completedFuture(state().map()
+                        .task(id)
+                        .filter(task -> task.first() != null)
+                        .map(_ -> machine.decidedThrough(FeedId.results(id)))
+                        .orElse(Long.MIN_VALUE)));
+    }
+
+    private Controller controller() {
+        if (controller == null) {
+            throw SuretyException.unavailable("the controller is changing over");
+        }
+        return controller;
+    }
+
+    private void leaderChanged() {
+        boolean leads = !deleted && group.leads();
+        long term = group.status().term();
+        if (controller != null && (!leads || term != ledTerm)) {
+            controller.stop();
+            controller = null;
+        }
+        if (leads && controller == null) {
+            ledTerm = term;
+            ledSinceMs = links.platform().clock().monotonicMs();
+            controller = new Controller(links, this, rootsFactory.apply(this));
+            controller.start(orderedRemovals.get());
+        }
+    }
+
+    private void stateChanged() {
+        watchers.wake();
+        if (controller != null) {
+            controller.stateChanged();
+        }
+    }
+}

@@ -1,0 +1,347 @@
+package io.surety.control;
+
+import io.surety.api.Applied;
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.CatalogEdits;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.NodeSize;
+import io.surety.control.catalog.Partitioning;
+import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.Request;
+import io.surety.control.catalog.UserEdits;
+import io.surety.control.planning.Loads;
+import io.surety.control.planning.Shortfall;
+import io.surety.control.planning.Steward;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's leader. It commits users' changes one at a time, and every few seconds surveys the nodes to move
+ * the marks and to place replicas. Readings never pass through it. Used on the control replica's loop.
+ */
+final class Controller {
+    private static final long SURVEY_PERIOD_MS = 2_000;
+    /** Time for the last survey's marks to reach the nodes, however long that survey took. */
+    private static final long LEAST_SURVEY_GAP_MS = 1_000;
+
+    private static final long REBUILD_AFTER_MS = 120_000;
+
+    private final Links links;
+    private final ControlReplica replica;
+    private final ControlReplica.TaskRoots roots;
+    private final Loop loop;
+    private final Splitter splitter;
+    private final Edits edits;
+    private final Adoptions adoptions;
+    private final Recorder recorder;
+    private final Deletions deletions;
+    private final Map<String, Long> downSinceMs = new TreeMap<>();
+    private final Steward steward = new Steward();
+    private final TaskStops stops = new TaskStops();
+    private final Admissions admissions = new Admissions();
+    private final SharedCommits joins;
+    private final SharedCommits barriers;
+    private @Nullable Survey survey;
+    private long surveys;
+    private long marksVersion;
+
+    /** The least version that the last change of a definition can have. */
+    private long redefinedAt = -1;
+
+    private boolean stopped;
+
+    Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
+        this.links = links;
+        this.replica = replica;
+        this.roots = roots;
+        this.loop = replica.loop();
+        this.edits = new Edits(replica, links.platform());
+        this.adoptions = new Adoptions(links, replica);
+        this.recorder = new Recorder(links, replica);
+        this.deletions = new Deletions(links, replica, recorder, this::takeSurvey);
+        this.joins = new SharedCommits(loop, this::editMembers);
+        this.barriers = new SharedCommits(loop, this::edit);
+        this.splitter = new Splitter(links, loop);
+    }
+
+    /** Its election may have rested on these removals, so they are its first commits. */
+    void start(List<ControlCalls.Remove> ordered) {
+        ordered.forEach(order -> Async.when(loop, remove(order), _ -> {}, _ -> {}));
+        marksVersion = replica.state().version();
+        stateChanged();
+        recorder.start();
+        loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
+    }
+
+    void stateChanged() {
+        steer();
+        roots.stateChanged();
+        adoptions.stateChanged();
+    }
+
+    void stop() {
+        stopped = true;
+        roots.stop();
+        edits.stop();
+        adoptions.stop();
+        recorder.stop();
+    }
+
+    /** A result that was decided now would follow a change in the log, however late, and yet keep to the old terms. */
+    boolean isRedefining() {
+        return replica.state().version() < redefinedAt;
+    }
+
+    Deletions deletions() {
+        return deletions;
+    }
+
+    /** Commits a change, and completes with its version. */
+    CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return edits.add(this::draft, Edits.Change.of(change));
+    }
+
+    /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
+    CompletableFuture<Long> editMembers(Consumer<Draft> change) {
+        return edits.add(
+                () -> {
+                    long nowMs = links.clock().nowMs();
+                    return draftAt(
+                            nowMs != ClusterClock.UNKNOWN
+                                    ? nowMs
+                                    : links.platform().clock().wallMs());
+                },
+                Edits.Change.of(change));
+    }
+
+    CompletableFuture<Long> remove(ControlCalls.Remove order) {
+        return editMembers(draft -> NodeEdits.remove(draft, order.node(), order.removedBefore()));
+    }
+
+    CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
+        if (order.dryRun()) {
+            return CompletableFuture.completedFuture(new ControlCalls.Outcome(
+                    edits.drafting(() -> CatalogEdits.apply(draft(), order.manifest())),
+                    replica.state().version()));
+        }
+        List<Applied> applied = new ArrayList<>();
+        return commitOrRefuse(order.request(), draft -> {
+                    if (CatalogEdits.redefines(draft.map(), order.manifest())) {
+                        redefinedAt = replica.state().version() + 1;
+                    }
+                    return () -> applied.add(UserEdits.apply(draft, order.manifest(), order.request()));
+                })
+                .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
+    }
+
+    /** Commits a change that leaves a receipt. */
+    CompletableFuture<Long> once(Request request, Consumer<Draft> change) {
+        return commitOrRefuse(request, Edits.Change.of(change));
+    }
+
+    private CompletableFuture<Long> commitOrRefuse(Request request, Edits.Change change) {
+        return Async.recover(loop, edits.add(this::draft, change), refusal -> {
+            // A stale ticket stays stale, and needs no receipt to say so.
+            if (refusal.code().retryable() || refusal.code() == ErrorCode.STALE_TICKET) {
+                throw refusal;
+            }
+            return Async.map(loop, edit(draft -> request.keepRefusal(draft, refusal)), _ -> {
+                throw refusal;
+            });
+        });
+    }
+
+    CompletableFuture<Long> join(ControlCalls.Join request) {
+        NodeAddress node = request.node();
+        ClusterMap map = replica.state().map();
+        Provenance directory = request.directory();
+        if (directory != null && map.node(node.id()).isEmpty() && isEraDue()) {
+            // Only the era shows whether this node was added in a history that has been given up.
+            return Async.unavailable("the controller has only just started");
+        }
+        if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
+            boolean spare = survey != null && survey.runsWithout(node.id(), map);
+            if (spare || directory.isOlderThan(map.eras())) {
+                return CompletableFuture.completedFuture(ControlCalls.SET_ASIDE);
+            }
+            if (directory.isDated()) {
+                return CompletableFuture.completedFuture(ControlCalls.STAY_OUT);
+            }
+            // One of an earlier release may as well be the only copy, whose node has once booted without it.
+            if (!admissions.hasOutlastedDoubt(node, links.platform().clock().monotonicMs())) {
+                return Async.unavailable(
+                        "this node has run on another directory since an earlier release wrote this one");
+            }
+        }
+        long listed = map.node(node.id()).map(NodeAddress::generation).orElse(0L);
+        if (request.firstProcess() && listed != 0 && listed != node.generation()) {
+            return CompletableFuture.completedFuture(ControlCalls.NOT_NEW);
+        }
+        List<String> members = map.nodes().stream().map(NodeAddress::id).toList();
+        if (!admissions.admit(
+                node.id(),
+                members,
+                links.peers()::reachable,
+                links.platform().clock().monotonicMs())) {
+            return Async.unavailable("other nodes have only just joined, and this one is in a later wave");
+        }
+        if (members.contains(node.id())) {
+            admissions.noteAsked(node);
+        }
+        return joins.add(
+                draft -> {
+                    NodeEdits.admit(draft, node, admissions::whereNow);
+                    Partitioning.reserveNumbers(draft, request.logs());
+                },
+                members.size());
+    }
+
+    /** Completes with a version that was committed after this call. */
+    CompletableFuture<Long> barrier() {
+        return barriers.add(_ -> {}, replica.state().map().nodes().size());
+    }
+
+    ControlCalls.Report report() {
+        return new ControlCalls.Report(
+                links.self(),
+                recorder.withTotals(roots.status()),
+                recorder.refused(),
+                replica.held().status(replica.state().map()),
+                missingReplicas(),
+                roots.rangeLoads(),
+                new TreeMap<>(survey == null ? Map.of() : survey.busy()));
+    }
+
+    /** An operator takes an empty list as leave to retire another node. */
+    private List<String> missingReplicas() {
+        ClusterMap map = replica.state().map();
+        if (survey != null) {
+            return survey.missingReplicas(map);
+        }
+        List<String> missing = new ArrayList<>(Survey.shortOfNodes(map));
+        if (!map.feeds().isEmpty()) {
+            missing.add("not known yet: the controller has only just taken over");
+        }
+        return missing;
+    }
+
+    private Draft draft() {
+        long nowMs = links.clock().nowMs();
+        if (nowMs == ClusterClock.UNKNOWN) {
+            throw SuretyException.unavailable("too few nodes agree on the time");
+        }
+        Draft draft = draftAt(nowMs);
+        Map<String, NodeSize> sizes = new HashMap<>(survey == null ? Map.of() : survey.sizes());
+        sizes.put(
+                links.self(),
+                new NodeSize(
+                        links.platform().heapBytes(), links.platform().cpu().cores()));
+        draft.setSizes(sizes);
+        draft.setUnreachable(replica.state().map().nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !links.peers().reachable(node))
+                .toList());
+        return draft;
+    }
+
+    private Draft draftAt(long nowMs) {
+        Draft draft = new Draft(replica.state(), nowMs);
+        if (isEraDue()) {
+            draft.beginEra(links.peers().generation().value());
+        }
+        return draft;
+    }
+
+    /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
+    private boolean isEraDue() {
+        ClusterMap map = replica.state().map();
+        long generation = links.peers().generation().value();
+        return map.node(links.self()).map(NodeAddress::generation).orElse(0L) != generation
+                && map.eras().stream().noneMatch(era -> era.id() == generation);
+    }
+
+    private void steer() {
+        Placement control = replica.state().map().control();
+        replica.group()
+                .steer(
+                        control.replicas(),
+                        control.learners(),
+                        control.replicas().contains(links.self())
+                                ? links.self()
+                                : control.replicas().getFirst());
+    }
+
+    private void survey() {
+        if (stopped) {
+            return;
+        }
+        long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
+        loop.when(takeSurvey(), taken -> {
+            survey = taken;
+            Runnable again = () -> loop.schedule(
+                    Math.max(
+                            LEAST_SURVEY_GAP_MS,
+                            dueMs - links.platform().clock().monotonicMs()),
+                    this::survey);
+            Async.when(
+                    loop,
+                    Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
+                    _ -> again.run(),
+                    _ -> again.run());
+        });
+    }
+
+    private CompletableFuture<Survey> takeSurvey() {
+        ClusterMap map = replica.state().map();
+        long number = ++surveys;
+        boolean ceilingNear =
+                Strain.nearsCeiling(map, replica.machine(), links.clock().nowMs());
+        return Async.map(loop, Survey.take(links, map, ceilingNear), taken -> {
+            recorder.surveyed(number, taken.runs());
+            return taken;
+        });
+    }
+
+    private Runnable actOn(Survey taken, Draft draft) {
+        long nowMs = links.platform().clock().monotonicMs();
+        draft.noteAcquainted(taken.loadsSince(0).keySet());
+        taken.forgetRestarted(draft.map());
+        taken.doubtOtherEras(draft.map());
+        Retention.advance(draft, taken, replica.machine(), recorder);
+        DiskPressure.review(draft, taken);
+        replica.held().forgetOld();
+        stops.review(draft, taken.stopped(), replica.machine());
+        Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
+        splitter.advance(draft, taken, shortfall);
+        // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
+        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(taken, draft, nowMs));
+        marksVersion = draft.version();
+        return () -> steward.plan(draft, loads, shortfall, nowMs);
+    }
+
+    private Set<String> absent(Survey taken, Draft draft, long nowMs) {
+        Set<String> down = new TreeSet<>(draft.unreachable());
+        down.addAll(taken.hung());
+        downSinceMs.keySet().retainAll(down);
+        return down.stream()
+                .filter(node -> nowMs - downSinceMs.computeIfAbsent(node, _ -> nowMs) > REBUILD_AFTER_MS)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

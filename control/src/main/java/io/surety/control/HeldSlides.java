@@ -1,0 +1,150 @@
+package io.surety.control;
+
+import io.surety.api.ClusterStatus;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Seconds;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.ingest.Hold;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
+import io.surety.platform.Clock;
+import io.surety.platform.Network;
+import io.surety.protocol.HashRange;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the partitions' leaders have lately told the controller of their holds. No answer or bound rests on it, so it is not replicated. Used on the control replica's loop.
+ */
+public final class HeldSlides {
+    public static final long NOTICE_GAP_MS = 500;
+    public static final Method<Notice, Boolean> NOTICE =
+            new Method<>("held", Network.Lane.URGENT, Codec.json(Notice.class), Codec.BOOLEAN);
+
+    /** Outlasts a partition's change of leader. */
+    private static final long NOTICE_LASTS_MS = 3_000;
+
+    /** How long tasks have to work off the slides that a hold has let go, before that counts as an overload. */
+    private static final long CATCH_UP_MS = 10_000;
+
+    /** A task that is this far behind even the closed slides is short of CPU, hold or no hold. */
+    private static final long MOST_SLIDES_BEHIND = 60;
+
+    /** A partition's hold, or null once it has ended. */
+    public record Notice(
+            long streamId, int partition, @Nullable Hold hold) {}
+
+    /** @param since the first slide of the hold, which may have let some go by now */
+    private record Heard(Hold hold, long since, long atMs, boolean ended) {}
+
+    private final Clock clock;
+    private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
+
+    HeldSlides(Clock clock) {
+        this.clock = clock;
+    }
+
+    void hear(Notice notice) {
+        long nowMs = clock.monotonicMs();
+        SortedMap<Integer, Heard> heard = byStream.computeIfAbsent(notice.streamId, _ -> new TreeMap<>());
+        if (notice.hold != null) {
+            Heard last = heard.get(notice.partition);
+            long since = last != null && isWithin(NOTICE_LASTS_MS, last) ? last.since : Long.MAX_VALUE;
+            heard.put(notice.partition, new Heard(notice.hold, Math.min(since, notice.hold.first()), nowMs, false));
+        } else {
+            heard.computeIfPresent(notice.partition, (_, last) -> new Heard(last.hold, last.since, nowMs, true));
+        }
+    }
+
+    /** Whether some partition holds this slide or an earlier one. */
+    public boolean holds(long streamId, long slide) {
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream().anyMatch(heard -> holds(heard, slide));
+    }
+
+    /** The share of the key hash space whose partitions hold this slide or an earlier one. */
+    public double shareHeld(StreamEntry stream, long slide) {
+        SortedMap<Integer, Heard> heard = byStream.get(stream.id());
+        long width = heard == null
+                ? 0
+                : stream.ownersOf(slide).stream()
+                        .filter(owner -> holds(heard.get(owner.number()), slide))
+                        .mapToLong(owner -> owner.keys().width())
+                        .sum();
+        return (double) width / HashRange.ALL.width();
+    }
+
+    /** The first slide of the holds that go on, or did until a moment ago; Long.MAX_VALUE if there are none. */
+    public long heldLatelyFrom(long streamId) {
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream()
+                .mapToLong(Heard::since)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Whether a hold is reason enough for a task to be late, given how far its results are decided. */
+    boolean explainsDelay(long streamId, long decided) {
+        List<Heard> recent = heardWithin(CATCH_UP_MS, streamId);
+        return !recent.isEmpty()
+                && recent.stream().anyMatch(heard -> heard.ended || heard.hold.first() <= decided + MOST_SLIDES_BEHIND);
+    }
+
+    /** By the name of each stream that holds slides. */
+    SortedMap<String, ClusterStatus.Held> status(ClusterMap map) {
+        SortedMap<String, ClusterStatus.Held> held = new TreeMap<>();
+        for (StreamEntry stream : map.streams()) {
+            SortedMap<Integer, Hold> holds = new TreeMap<>();
+            byStream.getOrDefault(stream.id(), new TreeMap<>()).forEach((partition, heard) -> {
+                if (holds(heard, Long.MAX_VALUE)) {
+                    holds.put(partition, heard.hold);
+                }
+            });
+            holds.entrySet().stream()
+                    .min(Comparator.comparingLong(entry -> entry.getValue().first()))
+                    .ifPresent(oldest -> held.put(
+                            stream.name(),
+                            new ClusterStatus.Held(
+                                    oldest.getValue().first(),
+                                    holds.values().stream()
+                                            .mapToLong(Hold::last)
+                                            .max()
+                                            .orElseThrow(),
+                                    Seconds.of(oldest.getValue().untilMs()),
+                                    List.copyOf(holds.keySet()),
+                                    cause(oldest.getKey(), oldest.getValue()))));
+        }
+        return held;
+    }
+
+    /** Called after every survey. */
+    void forgetOld() {
+        byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
+        byStream.values().removeIf(Map::isEmpty);
+    }
+
+    private boolean holds(@Nullable Heard heard, long slide) {
+        return heard != null && !heard.ended && heard.hold.first() <= slide && isWithin(NOTICE_LASTS_MS, heard);
+    }
+
+    private static String cause(int partition, Hold hold) {
+        return "partition " + partition + " has " + hold.readings() + " readings for the second that ended at "
+                + Instant.ofEpochSecond(hold.first()) + ", where " + hold.usual() + " are usual; it waits for "
+                + (hold.readings() < hold.needed() ? "at least " + hold.needed() : "the rest of its backlog");
+    }
+
+    private List<Heard> heardWithin(long ageMs, long streamId) {
+        SortedMap<Integer, Heard> heard = byStream.get(streamId);
+        return heard == null
+                ? List.of()
+                : heard.values().stream().filter(each -> isWithin(ageMs, each)).toList();
+    }
+
+    private boolean isWithin(long ageMs, Heard heard) {
+        return clock.monotonicMs() - heard.atMs < ageMs;
+    }
+}

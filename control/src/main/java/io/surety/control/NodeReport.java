@@ -1,0 +1,89 @@
+package io.surety.control;
+
+import io.surety.control.history.NodeRun;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.feed.Holding;
+import io.surety.dataflow.load.NodeLoad;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part of a survey.
+ *
+ * @param storedEra the id of the latest era that its directory is known to have been in
+ * @param stopped the exceptions that have stopped work there, by the id of its task or counts
+ * @param holdings null if it could not force its feeds in time
+ */
+public record NodeReport(
+        NodeRun run,
+        long storedEra,
+        long heapBytes,
+        SortedMap<Long, String> stopped,
+        NodeLoad load,
+        @Nullable List<Holding> holdings) {
+    static final long PATIENCE_MS = 3_000;
+
+    private static final Codec<SortedMap<Long, String>> STOPPED = Codec.LONG.mapTo(Codec.STRING);
+    private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
+                    (out, holding) -> holding.feed()
+                            .write(out)
+                            .putSigned(holding.durableThrough())
+                            .putBoolean(holding.whole()),
+                    in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean()))
+            .list();
+
+    /** The request says whether results are near a ceiling. */
+    public static final Method<Boolean, NodeReport> ASK = new Method<>(
+            "survey",
+            Network.Lane.URGENT,
+            Codec.BOOLEAN,
+            new Codec<>(
+                    (out, report) -> {
+                        NodeRun.CODEC.write(out, report.run);
+                        STOPPED.write(out.putLong(report.storedEra).putVarint(report.heapBytes), report.stopped);
+                        NodeLoad.CODEC.write(out, report.load);
+                        if (report.holdings != null) {
+                            HOLDINGS.write(out, report.holdings);
+                        }
+                    },
+                    in -> new NodeReport(
+                            NodeRun.CODEC.read(in),
+                            in.getLong(),
+                            in.getVarint(),
+                            STOPPED.read(in),
+                            NodeLoad.CODEC.read(in),
+                            in.remaining() == 0 ? null : HOLDINGS.read(in))));
+
+    /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
+    public static CompletableFuture<NodeReport> make(
+            Platform platform,
+            NodeRun run,
+            long storedEra,
+            SortedMap<Long, String> stopped,
+            CompletableFuture<NodeLoad> load,
+            FeedStore feeds) {
+        Loop loop = platform.mainLoop();
+        CompletableFuture<NodeReport> full = Async.then(
+                loop,
+                load,
+                measured -> Async.map(
+                        loop,
+                        feeds.secure(),
+                        held -> new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, held)));
+        CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
+        return Async.then(
+                loop,
+                load,
+                measured -> Async.orElse(
+                        inTime, new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, null)));
+    }
+}

@@ -1,0 +1,94 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Identity;
+import io.surety.operators.counts.BucketLoad;
+import io.surety.operators.counts.ValueRange;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Moves value-range boundaries. Every commit settles them for a few slides past the clock, a move applies only to later
+ * slides, and no owner counts a slide that it does not know to be settled. So however stale its state, it cannot count
+ * by the wrong boundaries.
+ */
+public final class BoundaryMoves {
+    /** Outlasts a second between commits, and a control replica that falls silent. */
+    private static final long LEAD_SLIDES = 3;
+
+    /** Where nothing moves, the commits of the controller's surveys are enough. */
+    private static final long STILL_LEAD_SLIDES = 60;
+
+    private BoundaryMoves() {}
+
+    /** With no more nodes than replicas, every node holds every range. */
+    public static boolean canBeSkewed(ClusterMap map, CountsEntry counts) {
+        return map.nodes().size() > Identity.REPLICAS && counts.measure().value() != null;
+    }
+
+    public static boolean canMove(ClusterMap map, StreamEntry stream) {
+        return !stream.definition().fixedRanges()
+                && stream.counts().stream().anyMatch(counts -> canBeSkewed(map, counts));
+    }
+
+    static long leadSlides(ClusterMap map, StreamEntry stream) {
+        return canMove(map, stream) ? LEAD_SLIDES : STILL_LEAD_SLIDES;
+    }
+
+    /** Whether the cluster has room for more ranges, or other boundaries would do clearly better under this load. */
+    public static boolean isDue(ClusterMap map, CountsEntry counts, BucketLoad load) {
+        int count = counts.ranges().size();
+        return load.nsIn(ValueRange.ALL) > 0
+                && (Placer.rangeCount(map) > count || load.isWorthMoving(counts.boundaries(), load.split(count)));
+    }
+
+    /** Whether a move would gain too much to wait for a second look. */
+    public static boolean isUrgent(CountsEntry counts, BucketLoad load) {
+        return load.isUrgent(counts.boundaries(), load.split(counts.ranges().size()));
+    }
+
+    /** Fits the boundaries to a load, from the first slide that is not settled. */
+    public static void move(Draft draft, long streamId, long countsId, BucketLoad load) {
+        ClusterMap map = draft.map();
+        StreamEntry stream = map.stream(streamId).orElse(null);
+        CountsEntry counts = map.counts(countsId).orElse(null);
+        if (stream == null || counts == null || !canMove(map, stream)) {
+            return;
+        }
+        long after = draft.settledBefore(stream);
+        if (after <= counts.movedAfter()) {
+            return;
+        }
+        int added = Math.max(0, Placer.rangeCount(map) - counts.ranges().size());
+        List<CountsEntry.Range> ranges = Stream.concat(
+                        counts.ranges().stream(),
+                        Placer.spread(draft, added).stream()
+                                .map(placement -> new CountsEntry.Range(ValueRange.ALL, placement, draft.version())))
+                .toList();
+        List<ValueRange> values = load.split(ranges.size());
+        CountsEntry moved = counts.moved(
+                after,
+                IntStream.range(0, values.size())
+                        .mapToObj(range -> ranges.get(range).withValues(values.get(range)))
+                        .toList(),
+                draft.markOf(FeedId.counts(countsId, 0)).safe());
+        draft.put(stream.withLayout(
+                stream.partitions(),
+                stream.counts().stream()
+                        .map(entry -> entry.id() == countsId ? moved : entry)
+                        .toList()));
+        draft.record(
+                (added > 0 ? "added " + added + " value ranges and " : "") + "moved the value-range boundaries of "
+                        + stream.name() + " from slide " + (after + 1),
+                (added > 0 ? "the cluster has grown; " : "") + "the busiest range had "
+                        + timesTheMean(load, counts.boundaries()) + " times the mean load, and would have had "
+                        + timesTheMean(load, values));
+    }
+
+    private static String timesTheMean(BucketLoad load, List<ValueRange> ranges) {
+        return String.format(
+                Locale.ROOT, "%.2f", (double) load.busiest(ranges) * ranges.size() / load.nsIn(ValueRange.ALL));
+    }
+}

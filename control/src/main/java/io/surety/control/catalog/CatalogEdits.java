@@ -1,0 +1,249 @@
+package io.surety.control.catalog;
+
+import io.surety.api.Applied;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timing;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What users do to streams and tasks, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
+public final class CatalogEdits {
+    static final String UNCHANGED = "unchanged";
+
+    /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
+    private static final long NOTICE_SLIDES = 3;
+
+    private CatalogEdits() {}
+
+    /** Whether a manifest would give some stream or task another definition. */
+    public static boolean redefines(ClusterMap map, Manifest manifest) {
+        return manifest.streams().stream()
+                        .anyMatch(wanted -> map.stream(wanted.name())
+                                .filter(stream -> !stream.definition().equals(wanted))
+                                .isPresent())
+                || manifest.tasks().stream()
+                        .anyMatch(wanted -> map.task(wanted.name())
+                                .filter(task -> !task.definition().equals(withRunningPlan(wanted, task)))
+                                .isPresent());
+    }
+
+    public static Applied apply(Draft draft, Manifest manifest) {
+        ClusterMap before = draft.map();
+        Capacity.requireRoomOnNodes(draft, manifest);
+        List<Applied.Change> streams = manifest.streams().stream()
+                .map(stream -> applyStream(draft, stream))
+                .toList();
+        List<Applied.Change> tasks = manifest.tasks().stream()
+                .map(task -> applyTask(draft, manifest, task))
+                .toList();
+        Capacity.requireRoomInMap(before, draft.map());
+        return new Applied(streams, tasks);
+    }
+
+    /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
+    public static void recordAdoption(Draft draft, long streamId, int changes, long inUse) {
+        draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
+    }
+
+    static void advanceClock(Draft draft, StreamEntry stream, long nowMs) {
+        if (stream.definition().wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock");
+        }
+        long shownMs = draft.clockMs(stream);
+        if (nowMs < shownMs) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(shownMs) + ", and never goes back");
+        }
+        draft.setClock(stream.id(), nowMs);
+        if (stream.start() == null) {
+            Starts.startStream(draft, stream);
+        }
+    }
+
+    static void deleteTask(Draft draft, TaskEntry task) {
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        draft.removeTask(task.id());
+        ClusterMap without = draft.map();
+        List<CountsEntry> stillUsed = stream.counts().stream()
+                .filter(counts -> !without.readersOf(stream.id(), counts).isEmpty())
+                .toList();
+        draft.put(stream.withLayout(stream.partitions(), stillUsed));
+        draft.record("deleted task " + task.name(), "requested");
+    }
+
+    static void deleteStream(Draft draft, StreamEntry stream) {
+        List<String> readers =
+                draft.map().tasksOf(stream.id()).stream().map(TaskEntry::name).toList();
+        if (!readers.isEmpty()) {
+            throw conflict(
+                    "stream " + stream.name() + " is read by " + String.join(", ", readers) + "; delete those first");
+        }
+        draft.removeStream(stream.id());
+        draft.record("deleted stream " + stream.name(), "requested");
+    }
+
+    /** It names the slide of the change that gave the stream these terms, since the reply to that may have been lost. */
+    static Applied.Change unchanged(ClusterMap map, StreamDefinition wanted) {
+        Long since = map.stream(wanted.name())
+                .filter(stream -> stream.changes() > 0 && keepsTerms(stream, wanted))
+                .map(stream -> stream.rateLimits().getLast().fromSlide())
+                .orElse(null);
+        return new Applied.Change(wanted.name(), UNCHANGED, since);
+    }
+
+    static Applied.Change unchanged(ClusterMap map, TaskDefinition wanted) {
+        Long since = map.task(wanted.name())
+                .filter(task -> task.definition().contract().equals(wanted.contract()))
+                .map(CatalogEdits::changedFrom)
+                .orElse(null);
+        return new Applied.Change(wanted.name(), UNCHANGED, since);
+    }
+
+    /** The first result under a task's last change. Null if it has not changed since it started. */
+    private static @Nullable Long changedFrom(TaskEntry task) {
+        return task.first() == null || task.earlierContracts().isEmpty()
+                ? null
+                : Math.max(
+                        task.first(),
+                        task.resultAfter(task.earlierContracts().getLast().through()));
+    }
+
+    private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.name()).orElse(null);
+        String action = stream == null ? "created" : "updated";
+        Long fromSlide = null;
+        if (stream == null) {
+            stream = new StreamEntry(
+                    draft.newId(),
+                    wanted,
+                    null,
+                    termsFromTheStart(wanted),
+                    List.of(),
+                    Partitioning.initial(
+                            draft,
+                            wanted.partitions() > 0
+                                    ? Placer.spread(draft, wanted.partitions())
+                                    : Placer.placePartitions(draft)),
+                    List.of());
+            draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
+        } else if (stream.definition().equals(wanted)) {
+            return unchanged(draft.map(), wanted);
+        } else {
+            checkChange(draft, stream, wanted);
+            if (stream.start() == null) {
+                stream = stream.withDefinition(wanted, termsFromTheStart(wanted));
+            } else {
+                fromSlide = firstChangedSlide(draft, stream, wanted);
+                if (wanted.wallClock() && !stream.definition().wallClock()) {
+                    stream = stream.goingLive(draft.clusterTimeMs(), fromSlide);
+                }
+                stream = stream.withDefinition(wanted, termsWith(stream, wanted, fromSlide));
+            }
+        }
+        draft.put(stream);
+        if (stream.start() == null && wanted.wallClock()) {
+            fromSlide = Starts.startStream(draft, stream);
+        }
+        return new Applied.Change(wanted.name(), action, fromSlide);
+    }
+
+    private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (!stream.schema().hasShapeOf(wanted.schema())) {
+            throw conflict("the columns, time, key, sequence, time_unit and time_zone of stream " + stream.name()
+                    + " cannot change; create a stream under a new name");
+        }
+        if (stream.definition().wallClock() && !wanted.wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock, and there is no way back to manual");
+        }
+        if (wanted.wallClock() && draft.clockMs(stream) > draft.clusterTimeMs()) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(draft.clockMs(stream))
+                    + ", which is ahead of the wall clock");
+        }
+    }
+
+    /** New terms cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
+    private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (keepsTerms(stream, wanted)) {
+            return stream.timetable().dueThrough(draft.clockMs(stream)) + 1;
+        }
+        long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
+        long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
+                + 1
+                + (wanted.wallClock() ? NOTICE_SLIDES : 0);
+        return Math.max(untouched, stream.rateLimits().getLast().fromSlide() + 1);
+    }
+
+    private static List<Terms> termsFromTheStart(StreamDefinition stream) {
+        return List.of(termsOf(stream, Long.MIN_VALUE, false));
+    }
+
+    private static Terms termsOf(StreamDefinition stream, long fromSlide, boolean tentative) {
+        return new Terms(fromSlide, stream.maxRate(), Timing.of(stream.schema(), stream.outage()), tentative);
+    }
+
+    private static boolean keepsTerms(StreamEntry stream, StreamDefinition wanted) {
+        return termsFromTheStart(stream.definition()).equals(termsFromTheStart(wanted));
+    }
+
+    private static List<Terms> termsWith(StreamEntry stream, StreamDefinition wanted, long fromSlide) {
+        return keepsTerms(stream, wanted)
+                ? stream.rateLimits()
+                : Stream.concat(stream.rateLimits().stream(), Stream.of(termsOf(wanted, fromSlide, true)))
+                        .toList();
+    }
+
+    /** The plan that a manifest was compiled with may have been upgraded since. */
+    private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
+        return task.definition().sql().equals(wanted.sql()) ? wanted.withPlan(task.plan()) : wanted;
+    }
+
+    private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.stream())
+                .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
+        TaskEntry task = draft.map().task(wanted.name()).orElse(null);
+        if (task == null) {
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of());
+            draft.put(task);
+            draft.record("added task " + wanted.name(), "requested");
+            return new Applied.Change(
+                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, manifest, task));
+        }
+        return updateTask(draft, stream, task, withRunningPlan(wanted, task));
+    }
+
+    private static Applied.Change updateTask(Draft draft, StreamEntry stream, TaskEntry task, TaskDefinition wanted) {
+        if (task.definition().equals(wanted)) {
+            return unchanged(draft.map(), wanted);
+        }
+        if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
+            throw conflict("the query of task " + wanted.name()
+                    + " cannot change; add a task under a new name, then delete this one");
+        }
+        List<TaskEntry.EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
+        if (task.first() != null) {
+            long decided = draft.markOf(FeedId.results(task.id())).safe();
+            earlier.removeIf(old -> old.through() <= decided);
+            long clockMs = draft.clockMs(stream);
+            // Under the wall clock a slide may be answered as soon as it ends, before it closes.
+            long through = stream.definition().wallClock()
+                    ? StreamSchema.slideOf(clockMs)
+                    : stream.timetable().dueThrough(clockMs);
+            earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
+        }
+        TaskEntry updated = task.withDefinition(wanted, earlier);
+        draft.put(updated);
+        return new Applied.Change(wanted.name(), "updated", changedFrom(updated));
+    }
+
+    private static SuretyException conflict(String detail) {
+        return new SuretyException(ErrorCode.CONFLICT, detail);
+    }
+}

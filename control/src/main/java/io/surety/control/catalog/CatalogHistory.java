@@ -1,0 +1,89 @@
+package io.surety.control.catalog;
+
+import io.surety.api.Applied;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is needed to answer a change to the streams and tasks.
+ *
+ * @param version the control state's version when one of them was last created, changed or deleted
+ * @param membersKnownToAll how many of the first members every node has heard of
+ * @param receipts of the newest {@link Request}s
+ * @param forgottenThrough the version of the newest receipt that was dropped
+ */
+public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> receipts, long forgottenThrough) {
+    private static final int MAX_RECEIPTS = 256;
+    private static final int MAX_CHANGES = 1_024;
+
+    /** What a request did, without the streams and tasks that it left as they were. */
+    public record Receipt(
+            long requestId,
+            long version,
+            Applied changes,
+            @Nullable Refusal refusal) {
+        int size() {
+            return changes.streams().size() + changes.tasks().size();
+        }
+    }
+
+    /** Why a request did nothing. */
+    public record Refusal(ErrorCode code, String detail) {}
+
+    static CatalogHistory empty(int members) {
+        return new CatalogHistory(0, members, List.of(), 0);
+    }
+
+    /** Empty if the request, which was made after the given version, has not been carried out. */
+    Optional<Receipt> receiptOf(long requestId, long madeAfter) {
+        Optional<Receipt> found = receipts.stream()
+                .filter(receipt -> receipt.requestId == requestId)
+                .findFirst();
+        if (found.isEmpty()) {
+            requireAllAfter(madeAfter);
+        }
+        return found;
+    }
+
+    /** Every change that users have made to streams and tasks since a version. */
+    Applied changesAfter(long since) {
+        requireAllAfter(since);
+        List<Applied> later = receipts.stream()
+                .filter(receipt -> receipt.version > since)
+                .map(Receipt::changes)
+                .toList();
+        return new Applied(
+                later.stream().flatMap(changes -> changes.streams().stream()).toList(),
+                later.stream().flatMap(changes -> changes.tasks().stream()).toList());
+    }
+
+    private void requireAllAfter(long since) {
+        if (since < forgottenThrough) {
+            throw SuretyException.unavailable("too many other changes were made while this one was on its way");
+        }
+    }
+
+    CatalogHistory with(Receipt newest) {
+        List<Receipt> kept = new ArrayList<>(
+                Stream.concat(receipts.stream(), Stream.of(newest)).toList());
+        long forgotten = forgottenThrough;
+        while (kept.size() > MAX_RECEIPTS
+                || kept.stream().mapToInt(Receipt::size).sum() > MAX_CHANGES) {
+            forgotten = kept.removeFirst().version;
+        }
+        return new CatalogHistory(version, membersKnownToAll, List.copyOf(kept), forgotten);
+    }
+
+    CatalogHistory changedAt(long newVersion) {
+        return new CatalogHistory(newVersion, membersKnownToAll, receipts, forgottenThrough);
+    }
+
+    CatalogHistory withMembersKnownToAll(int members) {
+        return new CatalogHistory(version, members, receipts, forgottenThrough);
+    }
+}

@@ -1,0 +1,218 @@
+package io.surety.control.catalog;
+
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.query.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes, streams and tasks of a cluster, and where their parts live.
+ *
+ * @param version the control state's version when the map last changed
+ * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
+ * @param joins of the nodes, but for those that have yet to join under this release
+ * @param draining nodes that are to hold nothing, so that they can be removed
+ * @param stopped by task id
+ * @param eras the latest, oldest first
+ * @param pushedBack by stream id, why it takes no readings for now
+ * @param decisions the controller's most recent, oldest first
+ */
+public record ClusterMap(
+        long version,
+        long lastId,
+        boolean singleMachine,
+        List<NodeAddress> nodes,
+        List<JoinEntry> joins,
+        List<String> removed,
+        List<String> draining,
+        Overload overload,
+        Placement control,
+        @Nullable KeptEntry kept,
+        List<StreamEntry> streams,
+        List<TaskEntry> tasks,
+        SortedMap<Long, TaskStop> stopped,
+        SortedMap<Long, String> pushedBack,
+        CatalogHistory history,
+        List<Era> eras,
+        List<ClusterStatus.Decision> decisions) {
+    private static final int NODES_TO_SPARE_CONTROL = 128;
+    private static final Pattern NAME_WITH_ID = Pattern.compile("[a-z]+-(\\d{1,18})-\\d+");
+
+    /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
+    public ClusterMap {
+        history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
+        stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
+        joins = Objects.requireNonNullElse(joins, List.of());
+        eras = Objects.requireNonNullElse(eras, List.of());
+        pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
+    }
+
+    public Optional<StreamEntry> stream(String name) {
+        return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+    }
+
+    public Optional<StreamEntry> stream(long id) {
+        return streams.stream().filter(stream -> stream.id() == id).findFirst();
+    }
+
+    public Optional<TaskEntry> task(String name) {
+        return tasks.stream().filter(task -> task.name().equals(name)).findFirst();
+    }
+
+    public Optional<TaskEntry> task(long id) {
+        return tasks.stream().filter(task -> task.id() == id).findFirst();
+    }
+
+    /** As opposed to one that only a later map has. */
+    public boolean taskWasDeleted(long id) {
+        return id <= lastId && task(id).isEmpty();
+    }
+
+    /**
+     * Whether a group or feed, named KIND-ID-PART, has an id that this history never gave. Nobody has asked for it to be
+     * deleted: the control nodes may only have started on old copies.
+     */
+    public boolean isOfAnotherHistory(String name) {
+        Matcher parts = NAME_WITH_ID.matcher(name);
+        long id = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+        return id > lastId || eras.stream().anyMatch(era -> id > era.afterId() && id <= era.skippedThrough());
+    }
+
+    public Optional<NodeAddress> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    public Optional<CountsEntry> counts(long id) {
+        return streams.stream()
+                .flatMap(stream -> stream.counts().stream())
+                .filter(counts -> counts.id() == id)
+                .findFirst();
+    }
+
+    public List<StreamEntry> startedStreams() {
+        return streams.stream().filter(stream -> stream.start() != null).toList();
+    }
+
+    public List<TaskEntry> tasksOf(long streamId) {
+        return tasks.stream().filter(task -> task.streamId() == streamId).toList();
+    }
+
+    /** The tasks that read one of a stream's sets of counts. */
+    public List<TaskEntry> readersOf(long streamId, CountsEntry counts) {
+        StreamEntry stream = stream(streamId).orElseThrow();
+        return tasksOf(streamId).stream()
+                .filter(task ->
+                        !GlobalWindow.over(counts.measure(), List.of(task)).isEmpty()
+                                && stream.countsOf(task, counts.measure()).id() == counts.id())
+                .toList();
+    }
+
+    public Manifest manifest() {
+        return new Manifest(
+                streams.stream().map(StreamEntry::definition).toList(),
+                tasks.stream().map(TaskEntry::definition).toList());
+    }
+
+    /** Every feed of the dataflow. */
+    public List<FeedId> feeds() {
+        List<FeedId> feeds = new ArrayList<>();
+        for (StreamEntry stream : startedStreams()) {
+            stream.partitions().forEach(part -> feeds.add(FeedId.blocks(stream.id(), part.number())));
+            for (CountsEntry counts : stream.counts()) {
+                IntStream.range(0, counts.ranges().size()).forEach(part -> feeds.add(FeedId.counts(counts.id(), part)));
+            }
+            for (TaskEntry task : tasksOf(stream.id())) {
+                feeds.add(FeedId.globals(task.id()));
+                feeds.add(FeedId.results(task.id()));
+                if (task.plan().keyed() != null) {
+                    stream.partitions().forEach(part -> feeds.add(FeedId.rows(task.id(), part.number())));
+                }
+            }
+        }
+        return feeds;
+    }
+
+    /** The groups of partitions and of kept messages that a node hosts. */
+    public List<String> groupsOn(String node) {
+        Stream<String> ofPartitions = streams.stream()
+                .flatMap(stream -> stream.partitions().stream()
+                        .filter(partition -> partition.placement().hosts().contains(node))
+                        .map(partition -> stream.groupOf(partition.number())));
+        boolean hostsKept = kept != null && kept.placement().hosts().contains(node);
+        return Stream.concat(ofPartitions, hostsKept ? Stream.of(KeptEntry.NAME) : Stream.empty())
+                .toList();
+    }
+
+    /** The nodes that one must deal with at once, should it take over a group: its peers, and for a root the range owners. */
+    public Set<String> partnersOf(String node) {
+        List<Placement> ranges = streams.stream()
+                .flatMap(stream -> stream.counts().stream())
+                .flatMap(counts -> counts.ranges().stream())
+                .map(CountsEntry.Range::placement)
+                .toList();
+        Stream<Placement> shared = Stream.of(
+                        Stream.of(control),
+                        Stream.ofNullable(kept).map(KeptEntry::placement),
+                        partitionPlacements(),
+                        ranges.stream())
+                .flatMap(placements -> placements)
+                .filter(placement -> placement.hosts().contains(node));
+        return Stream.concat(shared, control.hosts().contains(node) ? ranges.stream() : Stream.empty())
+                .flatMap(placement -> placement.hosts().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether a node is to be given no parts. In a large cluster the roots need the control nodes' cores, and others are to spare. */
+    public boolean keptForControl(String node) {
+        return nodes.size() - draining.size() >= NODES_TO_SPARE_CONTROL
+                && control.destination().contains(node);
+    }
+
+    private Stream<Placement> partitionPlacements() {
+        return streams.stream().flatMap(stream -> stream.partitions().stream()).map(PartitionEntry::placement);
+    }
+
+    /** The partition that makes a feed of blocks or rows. */
+    public Optional<PartitionEntry> partitionOf(FeedId feed) {
+        Optional<StreamEntry> stream = feed.kind() == FeedId.Kind.BLOCKS
+                ? stream(feed.owner())
+                : task(feed.owner()).flatMap(task -> stream(task.streamId()));
+        return stream.flatMap(found -> found.partition(feed.part()));
+    }
+
+    /** Empty for a feed that does not exist. */
+    public List<String> replicasOf(FeedId feed) {
+        return placementOf(feed).map(Placement::replicas).orElse(List.of());
+    }
+
+    /** The replicas, and the node that a copy is moving to or from. */
+    public List<String> hostsOf(FeedId feed) {
+        return placementOf(feed).map(Placement::hosts).orElse(List.of());
+    }
+
+    private Optional<Placement> placementOf(FeedId feed) {
+        return switch (feed.kind()) {
+            case BLOCKS, ROWS -> partitionOf(feed).map(PartitionEntry::placement);
+            case COUNTS ->
+                counts(feed.owner())
+                        .filter(counts -> feed.part() < counts.ranges().size())
+                        .map(counts -> counts.ranges().get(feed.part()).placement());
+
+            case GLOBALS, RESULTS -> task(feed.owner()).map(_ -> control);
+        };
+    }
+}

@@ -1,0 +1,145 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Identity;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the control group has decided, but for results. Clocks and marks change often, so they travel apart
+ * from the map.
+ *
+ * @param clocks the manual clocks, in epoch milliseconds, by stream id
+ * @param marks by feed family
+ * @param settled by stream id, the slide up to which its value-range boundaries are final
+ */
+public record ControlState(
+        long version,
+        ClusterMap map,
+        SortedMap<Long, Long> clocks,
+        SortedMap<String, Mark> marks,
+        SortedMap<Long, Long> settled) {
+    /** A later state, without its map if the receiver has that already. */
+    public record Update(
+            long version,
+            @Nullable ClusterMap map,
+            SortedMap<Long, Long> clocks,
+            SortedMap<String, Mark> marks,
+            SortedMap<Long, Long> settled) {
+        /** Whether it was drafted on a state. Only the first of an era skips versions. */
+        public boolean follows(ControlState base) {
+            return version == base.version + 1
+                    || (map != null
+                            && !map.eras().isEmpty()
+                            && map.eras().getLast().afterVersion() == base.version);
+        }
+    }
+
+    /** A stream and its blocks' mark, from one state. */
+    public record StartedStream(StreamEntry entry, Mark blocks) {}
+
+    /** A task and its feeds' marks, from one state. */
+    public record StartedTask(TaskEntry entry, Mark globals, Mark results) {
+        /** The first window_end whose result has not been dropped. */
+        public long oldestResult() {
+            return entry.resultAfter(results.floor());
+        }
+    }
+
+    public static ControlState founding(Identity identity) {
+        ClusterMap map = new ClusterMap(
+                0,
+                0,
+                identity.singleMachine(),
+                identity.founders(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Overload.NONE,
+                Placement.on(identity.foundingControllers()),
+                null,
+                List.of(),
+                List.of(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                CatalogHistory.empty(identity.founders().size()),
+                List.of(),
+                List.of());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    }
+
+    /** This state, for someone who has the given version. */
+    public Update since(long knownVersion) {
+        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, settled);
+    }
+
+    public ControlState apply(Update update) {
+        return new ControlState(
+                update.version, update.map == null ? map : update.map, update.clocks, update.marks, update.settled);
+    }
+
+    /** For a started stream. It only grows, and is always past the clock as of this state's commit. */
+    public long settledThrough(long streamId) {
+        return Objects.requireNonNull(settled.get(streamId));
+    }
+
+    /** Empty for a stream that is deleted, or whose clock has not started. */
+    public Optional<StartedStream> startedStream(long id) {
+        return map.stream(id)
+                .filter(stream -> stream.start() != null)
+                .map(stream -> new StartedStream(stream, markOf(FeedId.blocks(id, 0))));
+    }
+
+    /** Empty for a task that is deleted, whose stream's clock has not started, or whose plan is about to change. */
+    public Optional<StartedTask> startedTask(long id) {
+        return map.task(id)
+                .filter(task -> task.first() != null && !task.definition().awaitsUpgrade())
+                .map(task -> new StartedTask(task, markOf(FeedId.globals(id)), markOf(FeedId.results(id))));
+    }
+
+    /** Private, as only an entry of this very state is sure to have a mark. */
+    private Mark markOf(FeedId feed) {
+        return Objects.requireNonNull(marks.get(feed.family()), feed::family);
+    }
+
+    /** A family's mark as it applies to one feed, which may cover only some slides. Null if the feed does not exist. */
+    public @Nullable Mark markOfPart(FeedId feed) {
+        Mark family = marks.get(feed.family());
+        if (family == null || (feed.kind() != FeedId.Kind.BLOCKS && feed.kind() != FeedId.Kind.ROWS)) {
+            return family;
+        }
+        PartitionEntry partition = map.partitionOf(feed).orElse(null);
+        if (partition == null) {
+            return null;
+        }
+        long start = feed.kind() == FeedId.Kind.ROWS
+                ? partition.rowsStart(map.task(feed.owner()).orElseThrow())
+                : family.floor();
+        return family.advance(start, start).upTo(partition.through());
+    }
+
+    /** A slide that a partition is known to have closed, since counts or rows that were made from it are safe. */
+    public long knownClosed(StreamEntry stream, PartitionEntry partition) {
+        long closed = Long.MIN_VALUE;
+        for (CountsEntry counts : stream.counts()) {
+            long safe = markOf(FeedId.counts(counts.id(), 0)).safe();
+            closed = safe > counts.start() ? Math.max(closed, safe) : closed;
+        }
+        for (TaskEntry task : map.tasksOf(stream.id())) {
+            Mark rows = marks.get(FeedId.rows(task.id(), 0).family());
+            closed = rows != null && rows.safe() > partition.rowsStart(task) ? Math.max(closed, rows.safe()) : closed;
+        }
+        return closed > partition.after() ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
+    }
+
+    /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */
+    public long clockMs(StreamEntry stream, long clusterTimeMs) {
+        return stream.definition().wallClock() ? clusterTimeMs : clocks.getOrDefault(stream.id(), ClusterClock.UNKNOWN);
+    }
+}

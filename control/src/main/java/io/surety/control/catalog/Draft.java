@@ -1,0 +1,299 @@
+package io.surety.control.catalog;
+
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The next control state while it is being worked out. It has no effect until the control group commits it. */
+public final class Draft {
+    private static final int KEPT_DECISIONS = 50;
+    private static final int KEPT_ERAS = 16;
+
+    /** An era skips this many ids at least, and at random as many again. */
+    private static final long SKIPPED_IDS = 1 << 20;
+
+    /** More than the controller can commit. */
+    private static final long VERSIONS_A_MS = 16;
+
+    private final ControlState base;
+    private final long clusterTimeMs;
+    private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
+    private final List<JoinEntry> joins;
+    private final List<String> removed;
+    private final Map<Long, StreamEntry> streams = new TreeMap<>();
+    private final Map<Long, TaskEntry> tasks = new TreeMap<>();
+    private final SortedMap<Long, TaskStop> stopped;
+    private final SortedMap<Long, String> pushedBack;
+    private final List<ClusterStatus.Decision> decisions;
+    private final SortedMap<Long, Long> clocks;
+    private final SortedMap<String, Mark> marks;
+    private final List<String> draining;
+    private final List<Era> eras;
+    private List<String> unreachable = List.of();
+    private Map<String, NodeSize> sizes = Map.of();
+    private Overload overload;
+    private Placement control;
+    private CatalogHistory history;
+    private @Nullable KeptEntry kept;
+    private long lastId;
+    private long version;
+
+    public Draft(ControlState base, long clusterTimeMs) {
+        this.base = base;
+        this.clusterTimeMs = clusterTimeMs;
+        ClusterMap map = base.map();
+        map.nodes().forEach(node -> nodes.put(node.id(), node));
+        map.streams().forEach(stream -> streams.put(stream.id(), stream));
+        map.tasks().forEach(task -> tasks.put(task.id(), task));
+        stopped = new TreeMap<>(map.stopped());
+        pushedBack = new TreeMap<>(map.pushedBack());
+        joins = new ArrayList<>(map.joins());
+        removed = new ArrayList<>(map.removed());
+        decisions = new ArrayList<>(map.decisions());
+        clocks = new TreeMap<>(base.clocks());
+        marks = new TreeMap<>(base.marks());
+        draining = new ArrayList<>(map.draining());
+        eras = new ArrayList<>(map.eras());
+        overload = map.overload();
+        control = map.control();
+        history = map.history();
+        kept = map.kept();
+        lastId = map.lastId();
+        version = base.version() + 1;
+    }
+
+    /** The version that this draft will have. */
+    public long version() {
+        return version;
+    }
+
+    public long clusterTimeMs() {
+        return clusterTimeMs;
+    }
+
+    /** The map with the changes made so far. */
+    public ClusterMap map() {
+        return mapAt(base.map().version());
+    }
+
+    public ControlState state() {
+        ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
+        SortedMap<Long, Long> settled = new TreeMap<>();
+        for (StreamEntry stream : map.startedStreams()) {
+            long ahead = stream.timetable().dueThrough(clockMs(stream)) + BoundaryMoves.leadSlides(map, stream);
+            settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
+        }
+        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), settled);
+    }
+
+    public long newId() {
+        return ++lastId;
+    }
+
+    /**
+     * Begins an era, unless that is done. Clients may hold ids from a history that was given up, so it skips some.
+     * Nodes may hold versions from it, and take only higher ones, so the version goes on from the clock.
+     *
+     * @param id random in its low bits
+     */
+    public void beginEra(long id) {
+        if (eras.stream().anyMatch(era -> era.id() == id)) {
+            return;
+        }
+        SortedMap<Long, Long> safe = new TreeMap<>();
+        map().feeds().stream()
+                .filter(feed -> feed.isDerived() && marks.containsKey(feed.family()))
+                .forEach(feed -> safe.put(feed.owner(), markOf(feed).safe()));
+        long afterId = lastId;
+        if (base.version() > 0) {
+            lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
+            version = Math.max(version, clusterTimeMs * VERSIONS_A_MS);
+        }
+        eras.add(new Era(id, base.version(), afterId, lastId, safe, new TreeMap<>()));
+        if (eras.size() > KEPT_ERAS) {
+            eras.removeFirst();
+        }
+    }
+
+    /** Keeps splits from using a partition's number, or any lower, that another history has used. */
+    void reserveNumber(long streamId, int number) {
+        if (!eras.isEmpty()) {
+            eras.add(eras.removeLast().reserving(streamId, number));
+        }
+    }
+
+    boolean has(NodeAddress node) {
+        return node.equals(nodes.get(node.id()));
+    }
+
+    public void put(NodeAddress node) {
+        nodes.put(node.id(), node);
+        joins.removeIf(join -> join.node().equals(node.id()));
+        joins.add(new JoinEntry(node.id(), version()));
+    }
+
+    public void put(StreamEntry stream) {
+        StreamEntry before = streams.put(stream.id(), stream);
+        if (before == null || !before.definition().equals(stream.definition())) {
+            catalogChanged();
+        }
+    }
+
+    public void put(TaskEntry task) {
+        TaskEntry before = tasks.put(task.id(), task);
+        if (before == null || !before.definition().equals(task.definition())) {
+            catalogChanged();
+        }
+    }
+
+    public void put(KeptEntry entry) {
+        kept = entry;
+    }
+
+    public void placeControl(Placement placement) {
+        control = placement;
+    }
+
+    public void removeNode(String id) {
+        if (nodes.keySet().stream().limit(history.membersKnownToAll()).anyMatch(id::equals)) {
+            history = history.withMembersKnownToAll(history.membersKnownToAll() - 1);
+        }
+        nodes.remove(id);
+        joins.removeIf(join -> join.node().equals(id));
+        removed.add(id);
+        draining.remove(id);
+    }
+
+    /** Takes the nodes that have heard of every node among them. */
+    public void noteAcquainted(Set<String> nodeIds) {
+        if (nodeIds.containsAll(nodes.keySet())) {
+            history = history.withMembersKnownToAll(nodes.size());
+        }
+    }
+
+    void keep(CatalogHistory.Receipt receipt) {
+        history = history.with(receipt);
+    }
+
+    public void setDraining(String id, boolean drain) {
+        draining.remove(id);
+        if (drain) {
+            draining.add(id);
+        }
+    }
+
+    public void setStop(long taskId, @Nullable TaskStop stop) {
+        stopped.compute(taskId, (_, _) -> stop);
+    }
+
+    /** Null lets the stream take readings. */
+    public void setPushBack(long streamId, @Nullable String cause) {
+        pushedBack.compute(streamId, (_, _) -> cause);
+    }
+
+    public void setOverload(Overload newOverload) {
+        overload = newOverload;
+    }
+
+    /** Nodes that new parts should avoid just now. This is advice to the draft alone, and is not committed. */
+    public void setUnreachable(List<String> nodeIds) {
+        unreachable = nodeIds;
+    }
+
+    /** Of the nodes that have reported theirs. Like the unreachable nodes, they are not committed. */
+    public void setSizes(Map<String, NodeSize> byNode) {
+        sizes = byNode;
+    }
+
+    NodeSize leastSize(List<NodeAddress> some) {
+        return NodeSize.leastOf(some, sizes);
+    }
+
+    public List<String> unreachable() {
+        return unreachable;
+    }
+
+    public void removeStream(long id) {
+        pushedBack.remove(id);
+        streams.remove(id);
+        catalogChanged();
+        clocks.remove(id);
+        dropUnusedMarks();
+    }
+
+    public void removeTask(long id) {
+        tasks.remove(id);
+        stopped.remove(id);
+        catalogChanged();
+        dropUnusedMarks();
+    }
+
+    public long clockMs(StreamEntry stream) {
+        return new ControlState(version(), base.map(), clocks, marks, base.settled()).clockMs(stream, clusterTimeMs);
+    }
+
+    /** The last slide whose boundaries an owner may already rely on. */
+    long settledBefore(StreamEntry stream) {
+        return base.settled().getOrDefault(stream.id(), Long.MIN_VALUE);
+    }
+
+    public void setClock(long streamId, long nowMs) {
+        clocks.put(streamId, nowMs);
+    }
+
+    public Mark markOf(FeedId feed) {
+        return Objects.requireNonNull(marks.get(feed.family()), feed::family);
+    }
+
+    /** Creates a family's mark, or moves it forward. */
+    public void advanceMark(FeedId feed, long floor, long safe) {
+        marks.merge(feed.family(), new Mark(floor, safe), (old, _) -> old.advance(floor, safe));
+    }
+
+    public void record(String action, String cause) {
+        decisions.add(new ClusterStatus.Decision(clusterTimeMs, action, cause));
+        if (decisions.size() > KEPT_DECISIONS) {
+            decisions.removeFirst();
+        }
+    }
+
+    private void catalogChanged() {
+        history = history.changedAt(version());
+    }
+
+    private void dropUnusedMarks() {
+        marks.keySet().retainAll(map().feeds().stream().map(FeedId::family).collect(Collectors.toSet()));
+    }
+
+    private ClusterMap mapAt(long version) {
+        return new ClusterMap(
+                version,
+                lastId,
+                base.map().singleMachine(),
+                List.copyOf(nodes.values()),
+                List.copyOf(joins),
+                List.copyOf(removed),
+                List.copyOf(draining),
+                overload,
+                control,
+                kept,
+                List.copyOf(streams.values()),
+                List.copyOf(tasks.values()),
+                new TreeMap<>(stopped),
+                new TreeMap<>(pushedBack),
+                history,
+                List.copyOf(eras),
+                List.copyOf(decisions));
+    }
+}

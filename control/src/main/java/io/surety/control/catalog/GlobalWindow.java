@@ -1,0 +1,57 @@
+package io.surety.control.catalog;
+
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.QueryPlan;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A window over the counts of a measure. Tasks that use the same one share its trees and its rank queries. */
+public record GlobalWindow(Measure measure, long seconds) {
+    public static GlobalWindow of(GlobalAggregate aggregate) {
+        return new GlobalWindow(aggregate.measure(), aggregate.windowSeconds());
+    }
+
+    /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do. */
+    public static GlobalWindow newestSlideOf(QueryPlan plan) {
+        Measure measure = plan.globals().stream()
+                .map(GlobalAggregate::measure)
+                .filter(candidate -> candidate.filter() == null)
+                .findFirst()
+                .orElse(Measure.EVERY_READING);
+        return new GlobalWindow(measure, plan.slideSeconds());
+    }
+
+    public static List<GlobalWindow> allOf(QueryPlan plan) {
+        return Stream.concat(plan.globals().stream().map(GlobalWindow::of), Stream.of(newestSlideOf(plan)))
+                .distinct()
+                .toList();
+    }
+
+    /** The windows that some tasks keep over one measure. */
+    public static List<GlobalWindow> over(Measure measure, List<TaskEntry> tasks) {
+        return tasks.stream()
+                .flatMap(task -> allOf(task.plan()).stream())
+                .filter(window -> window.measure.equals(measure))
+                .distinct()
+                .toList();
+    }
+
+    /** Tasks that need only its totals use it apart from those that rank it, so that they never wait for its trees. */
+    public boolean isRankedBy(TaskEntry task) {
+        return !quantilesFor(List.of(task)).isEmpty();
+    }
+
+    /** The quantiles that these tasks ask of this window. */
+    public List<BigDecimal> quantilesFor(List<TaskEntry> tasks) {
+        return List.copyOf(tasks.stream()
+                .flatMap(task -> task.plan().globals().stream())
+                .filter(aggregate -> aggregate.kind() == GlobalAggregate.Kind.QUANTILE
+                        && of(aggregate).equals(this))
+                .map(GlobalAggregate::quantile)
+                .collect(Collectors.toCollection(TreeSet::new)));
+    }
+}

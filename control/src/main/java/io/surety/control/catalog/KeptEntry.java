@@ -1,0 +1,18 @@
+package io.surety.control.catalog;
+
+/**
+ * The group that keeps refused messages. A cluster has none until it must keep one.
+ *
+ * @param version the control state's version that created it
+ */
+public record KeptEntry(long version, Placement placement) {
+    /** The name of the group, and of its {@link Part}. */
+    public static final String NAME = "kept";
+
+    public static void create(Draft draft) {
+        if (draft.map().kept() == null) {
+            draft.put(new KeptEntry(draft.version(), Placer.spread(draft, 1).getFirst()));
+            draft.record("placed the kept messages", "a message was refused");
+        }
+    }
+}

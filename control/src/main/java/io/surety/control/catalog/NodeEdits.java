@@ -1,0 +1,111 @@
+package io.surety.control.catalog;
+
+import io.surety.api.NodeAddress;
+import io.surety.mesh.Generation;
+import io.surety.mesh.Identity;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
+public final class NodeEdits {
+    /** One copy alone must never pass for a majority, so a part with fewer than this can never be rebuilt. */
+    public static final int FEWEST_COPIES = 2;
+
+    private NodeEdits() {}
+
+    public static void admit(Draft draft, NodeAddress node) {
+        admit(draft, node, UnaryOperator.identity());
+    }
+
+    /** Adds a node, or takes its new process. Takes where each member is now, which may be on its way to the map. */
+    public static void admit(Draft draft, NodeAddress node, UnaryOperator<NodeAddress> whereNow) {
+        if (draft.has(node)) {
+            return;
+        }
+        ClusterMap map = draft.map();
+        if (map.removed().contains(node.id())) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "node " + node.id() + " was removed; start it under a new id, with an empty directory");
+        }
+        if (map.node(node.id()).map(NodeAddress::generation).orElse(0L) > node.generation()) {
+            throw SuretyException.unavailable("a later process has joined as node " + node.id());
+        }
+        if (!map.singleMachine()
+                && map.nodes().stream()
+                        .map(whereNow)
+                        .anyMatch(other ->
+                                !other.id().equals(node.id()) && other.host().equals(node.host()))) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "another node is on host " + node.host()
+                            + ", and this cluster keeps its copies on separate machines");
+        }
+        if (map.node(node.id()).isEmpty()) {
+            draft.record("added node " + node.id(), "it asked to join");
+        }
+        draft.put(node);
+    }
+
+    /** Takes how many nodes had been removed when the groups were seen to outlive this one. */
+    public static void remove(Draft draft, String id, int removedBefore) {
+        ClusterMap map = draft.map();
+        if (map.node(id).isEmpty()) {
+            return;
+        }
+        requireCopiesWithout(map, id);
+        if (map.removed().size() > removedBefore) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT, "node " + id + " was not removed, since another just has been; ask again");
+        }
+        if (map.control().hosts().contains(id)) {
+            // Whatever only that node held is given up, although other nodes may have seen it.
+            draft.beginEra(Generation.lowestAt(draft.clusterTimeMs()));
+        }
+        draft.removeNode(id);
+        draft.record("removed node " + id, "requested");
+    }
+
+    public static void requireCopiesWithout(ClusterMap map, String id) {
+        for (Part part : Part.allOf(map)) {
+            List<String> hosts = part.placement().hosts();
+            long left = hosts.stream()
+                    .filter(node -> !node.equals(id) && !map.removed().contains(node))
+                    .count();
+            if (hosts.contains(id) && left < FEWEST_COPIES) {
+                throw wouldStrand(id, part.title());
+            }
+        }
+    }
+
+    public static SuretyException wouldStrand(String id, String part) {
+        return new SuretyException(
+                ErrorCode.CONFLICT,
+                "node " + id + " was not removed by this request, since " + part
+                        + " could never be rebuilt without it; start " + id
+                        + " again, on any machine, with an empty directory and --seeds if its own is lost."
+                        + " It can be removed once `surety status --wait` returns");
+    }
+
+    public static void drain(Draft draft, String id, boolean drain) {
+        ClusterMap map = draft.map();
+        if (map.node(id).isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "there is no node " + id);
+        }
+        if (map.draining().contains(id) == drain) {
+            return;
+        }
+        if (drain) {
+            if (map.nodes().size() - map.draining().size() <= Identity.REPLICAS) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
+            }
+            Capacity.requireRoomWithout(draft, id);
+        }
+        draft.setDraining(id, drain);
+        draft.record((drain ? "began to drain " : "stopped draining ") + id, "requested");
+    }
+}

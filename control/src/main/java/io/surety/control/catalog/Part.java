@@ -1,0 +1,92 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Something that is placed as a whole: a partition, a value range, the control group or the kept messages.
+ *
+ * @param name that of its first feed, or {@link #CONTROL}
+ * @param title how decisions refer to it
+ * @param started whether its replicas exist yet
+ */
+public record Part(Kind kind, String name, String title, Placement placement, boolean started) {
+    public static final String CONTROL = "control";
+
+    /** Partitions and the control group run consensus. The owners of a range have no leader. */
+    public enum Kind {
+        /** The control group, and the kept messages. Neither is moved for balance. */
+        CONTROL,
+        PARTITION,
+        RANGE
+    }
+
+    public static List<Part> allOf(ClusterMap map) {
+        List<Part> parts = new ArrayList<>();
+        Function<Part, Placement> note = part -> {
+            parts.add(part);
+            return part.placement;
+        };
+        parts.add(control(map));
+        if (map.kept() != null) {
+            parts.add(kept(map.kept()));
+        }
+        map.streams().forEach(stream -> placed(stream, note));
+        return parts;
+    }
+
+    public static boolean anyMoving(ClusterMap map) {
+        return allOf(map).stream().anyMatch(part -> part.placement.move() != null);
+    }
+
+    /** Gives each part the placement that a function returns for it. */
+    public static void placeAll(Draft draft, Function<Part, Placement> place) {
+        ClusterMap map = draft.map();
+        draft.placeControl(place.apply(control(map)));
+        if (map.kept() != null) {
+            draft.put(new KeptEntry(map.kept().version(), place.apply(kept(map.kept()))));
+        }
+        map.streams().forEach(stream -> draft.put(placed(stream, place)));
+    }
+
+    public Part with(Placement newPlacement) {
+        return new Part(kind, name, title, newPlacement, started);
+    }
+
+    private static Part control(ClusterMap map) {
+        return new Part(Kind.CONTROL, CONTROL, "the control group", map.control(), true);
+    }
+
+    private static Part kept(KeptEntry entry) {
+        return new Part(Kind.CONTROL, KeptEntry.NAME, "the kept messages", entry.placement(), true);
+    }
+
+    private static StreamEntry placed(StreamEntry stream, Function<Part, Placement> place) {
+        List<PartitionEntry> partitions = new ArrayList<>();
+        for (PartitionEntry partition : stream.partitions()) {
+            partitions.add(partition.withPlacement(place.apply(new Part(
+                    Kind.PARTITION,
+                    FeedId.blocks(stream.id(), partition.number()).toString(),
+                    "partition " + partition.number() + " of " + stream.name(),
+                    partition.placement(),
+                    stream.start() != null))));
+        }
+        List<CountsEntry> allCounts = new ArrayList<>();
+        for (CountsEntry counts : stream.counts()) {
+            List<CountsEntry.Range> ranges = new ArrayList<>();
+            for (CountsEntry.Range range : counts.ranges()) {
+                Part part = new Part(
+                        Kind.RANGE,
+                        FeedId.counts(counts.id(), ranges.size()).toString(),
+                        "value range " + ranges.size() + " of " + stream.name(),
+                        range.placement(),
+                        true);
+                ranges.add(new CountsEntry.Range(range.values(), place.apply(part), range.version()));
+            }
+            allCounts.add(counts.withRanges(ranges));
+        }
+        return stream.withLayout(partitions, allCounts);
+    }
+}

@@ -1,0 +1,128 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.protocol.HashRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** How a stream's keys are divided among partitions, as changes to a {@link Draft}. */
+public final class Partitioning {
+    private Partitioning() {}
+
+    /** The partitions of a new stream: equal ranges, one for each placement. */
+    static List<PartitionEntry> initial(Draft draft, List<Placement> placements) {
+        return IntStream.range(0, placements.size())
+                .mapToObj(number -> new PartitionEntry(
+                        number,
+                        HashRange.ALL.part(number, placements.size()),
+                        placements.get(number),
+                        draft.version(),
+                        null,
+                        Long.MIN_VALUE,
+                        PartitionEntry.UNDECIDED))
+                .toList();
+    }
+
+    /** Adds the children of each partition in a plan, off the crowded nodes. They stay pending until {@link #recordFence}. */
+    public static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded) {
+        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
+        long origin = draft.markOf(FeedId.blocks(streamId, 0)).floor();
+        long rowsAfter = Math.max(origin, stream.timetable().dueThrough(draft.clockMs(stream)));
+        for (TaskEntry task : keyedTasksOf(draft, streamId)) {
+            // Rows up to the safe mark are expected to exist already, and would never be made. The mark of a
+            // long slide can stand in the future, just before its next result.
+            long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
+            rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
+        }
+        List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
+        int reserved = draft.map().eras().stream()
+                .mapToInt(era -> era.reserved().getOrDefault(streamId, 0))
+                .max()
+                .orElse(0);
+        List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
+        for (Map.Entry<Integer, Integer> split : plan.pieces().entrySet()) {
+            PartitionEntry parent = stream.partition(split.getKey()).orElseThrow();
+            for (int piece = 0; piece < split.getValue(); piece++) {
+                partitions.add(new PartitionEntry(
+                        Math.max(reserved, partitions.getLast().number()) + 1,
+                        parent.keys().part(piece, split.getValue()),
+                        placements.get(partitions.size() - stream.partitions().size()),
+                        draft.version(),
+                        new PartitionEntry.Parent(parent.number(), origin, rowsAfter),
+                        PartitionEntry.UNDECIDED,
+                        PartitionEntry.UNDECIDED));
+            }
+        }
+        draft.put(stream.withLayout(partitions, stream.counts()));
+        draft.record(
+                "began to split " + named(plan.pieces().keySet(), stream) + " into " + plan.children(), plan.cause());
+    }
+
+    /** Takes the groups of which a node has a log. It would not open one from another history's split as this one's child. */
+    public static void reserveNumbers(Draft draft, List<String> logs) {
+        for (StreamEntry stream : draft.map().startedStreams()) {
+            stream.numbersOf(logs)
+                    .filter(number -> number > stream.partitions().getLast().number())
+                    .forEach(number -> draft.reserveNumber(stream.id(), number));
+        }
+    }
+
+    /** Hands the slides past a parent's fence to its children. */
+    public static void recordFence(Draft draft, long streamId, int number, long slide) {
+        StreamEntry stream = draft.map().stream(streamId).orElse(null);
+        if (stream == null
+                || stream.partition(number).filter(PartitionEntry::current).isEmpty()) {
+            return;
+        }
+        List<PartitionEntry> children = stream.childrenOf(number);
+        draft.put(stream.withLayout(
+                stream.partitions().stream()
+                        .map(partition -> {
+                            if (partition.number() == number) {
+                                return partition.withSlides(partition.after(), slide);
+                            }
+                            return children.contains(partition)
+                                    ? partition.withSlides(slide, partition.through())
+                                    : partition;
+                        })
+                        .toList(),
+                stream.counts()));
+        draft.record(
+                "split " + named(List.of(number), stream) + " into " + children.size() + " after slide " + slide,
+                "its children had caught up");
+    }
+
+    /** Deletes the parents whose slides no window, resend, import or retained result needs any more. */
+    public static void deleteSpent(Draft draft, StreamEntry stream) {
+        long needed = keyedTasksOf(draft, stream.id()).stream()
+                .mapToLong(task -> draft.markOf(FeedId.results(task.id())).floor())
+                .reduce(draft.markOf(FeedId.blocks(stream.id(), 0)).floor(), Math::min);
+        List<Integer> spent = stream.partitions().stream()
+                .filter(partition -> partition.through() <= needed)
+                .map(PartitionEntry::number)
+                .toList();
+        if (!spent.isEmpty()) {
+            draft.put(stream.withLayout(
+                    stream.partitions().stream()
+                            .filter(partition -> partition.through() > needed)
+                            .toList(),
+                    stream.counts()));
+            draft.record("deleted " + named(spent, stream), "split, and now past retention");
+        }
+    }
+
+    private static List<TaskEntry> keyedTasksOf(Draft draft, long streamId) {
+        return draft.map().tasksOf(streamId).stream()
+                .filter(task -> task.plan().keyed() != null)
+                .toList();
+    }
+
+    private static String named(Collection<Integer> numbers, StreamEntry stream) {
+        return (numbers.size() == 1 ? "partition " + numbers.iterator().next() : numbers.size() + " partitions")
+                + " of " + stream.name();
+    }
+}

@@ -1,0 +1,101 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.Measure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/** Finds the slide at which a stream or task begins, and creates the counts and marks that it needs from then on. */
+final class Starts {
+    private Starts() {}
+
+    /** Starts a stream at its present clock, with the tasks that were waiting for that. Returns its first slide. */
+    static long startStream(Draft draft, StreamEntry stream) {
+        long origin = stream.timetable().dueThrough(draft.clockMs(stream));
+        draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version(), null)));
+        draft.advanceMark(FeedId.blocks(stream.id(), 0), origin, origin);
+        draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, new Manifest(List.of(), List.of()), task));
+        return origin + 1;
+    }
+
+    /**
+     * Returns the task's first window_end: the earliest whose windows are all still held, but not a past one live. If the
+     * nodes have no room for more counts beside the rest of the manifest, only what the shared counts hold is of use.
+     */
+    static long startTask(Draft draft, Manifest manifest, TaskEntry task) {
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        long blocksFloor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
+        long after = stream.definition().wallClock()
+                ? Math.max(stream.origin(), stream.timetable().dueThrough(draft.clusterTimeMs()))
+                : stream.origin();
+        KeyedPlan keyed = task.plan().keyed();
+        if (keyed != null) {
+            after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
+        }
+        SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
+        GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
+        Map<Measure, Long> ifShared = new LinkedHashMap<>();
+        for (Map.Entry<Measure, Long> window : windows.entrySet()) {
+            long floor = stream.countsOf(window.getKey()).stream()
+                    .mapToLong(counts -> floorOf(draft, counts))
+                    .min()
+                    .orElse(blocksFloor);
+            ifShared.put(window.getKey(), wholeAfter(stream, floor, window.getValue()));
+            after = Math.max(after, wholeAfter(stream, Math.min(floor, blocksFloor), window.getValue()));
+        }
+        long earliest = task.resultAfter(after);
+        List<Measure> again = ifShared.entrySet().stream()
+                .filter(shared -> shared.getValue() >= earliest)
+                .map(Map.Entry::getKey)
+                .toList();
+        long first = again.isEmpty() || Capacity.hasRoomForMoreCounts(draft, manifest, stream.name(), again)
+                ? earliest
+                : task.resultAfter(Collections.max(ifShared.values()));
+        List<Long> counts = new ArrayList<>();
+        windows.forEach((measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first)));
+        draft.put(new TaskEntry(task.id(), task.definition(), task.streamId(), first, task.earlierContracts(), counts));
+        draft.advanceMark(FeedId.globals(task.id()), first - 1, first - 1);
+        draft.advanceMark(FeedId.results(task.id()), first - 1, first - 1);
+        if (keyed != null) {
+            draft.advanceMark(FeedId.rows(task.id(), 0), first - 1, first - 1);
+        }
+        return first;
+    }
+
+    /** Windows that end after the returned slide are whole. Nothing precedes the origin, so nothing is missing there. */
+    private static long wholeAfter(StreamEntry stream, long floor, long windowSeconds) {
+        return floor <= stream.origin() ? stream.origin() : floor + windowSeconds;
+    }
+
+    private static long floorOf(Draft draft, CountsEntry counts) {
+        return Math.max(
+                counts.start(), draft.markOf(FeedId.counts(counts.id(), 0)).floor());
+    }
+
+    /** The id of counts that hold the whole window at {@code first}. A floor never falls, so they may have to be new. */
+    private static long countsFor(Draft draft, long streamId, Measure measure, long seconds, long first) {
+        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
+        for (CountsEntry counts : stream.countsOf(measure)) {
+            if (wholeAfter(stream, floorOf(draft, counts), seconds) < first) {
+                return counts.id();
+            }
+        }
+        long start = draft.markOf(FeedId.blocks(streamId, 0)).floor();
+        CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
+        draft.put(stream.withLayout(
+                stream.partitions(),
+                Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));
+        // A ring begins with an empty slide, so that there is always one at the mark for an empty disk to lack.
+        draft.advanceMark(FeedId.counts(counts.id(), 0), start - 1, start);
+        draft.record(
+                "placed " + counts.ranges().size() + " value ranges of " + stream.name(), "a task needs new counts");
+        return counts.id();
+    }
+}

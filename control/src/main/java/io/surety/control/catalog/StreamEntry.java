@@ -1,0 +1,296 @@
+package io.surety.control.catalog;
+
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timetable;
+import io.surety.ingest.Timing;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.Measure;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream in the catalog.
+ *
+ * @param start null until its clock has started; only then do its partitions exist
+ * @param rateLimits its terms as they were asked for: the first, and then one for each change that is not forgotten. See {@link #terms}.
+ * @param adoptedFrom for each of those changes that every partition has committed, the slide from which all of them hold to it
+ * @param partitions in the order of their numbers, which may have gaps
+ */
+public record StreamEntry(
+        long id,
+        StreamDefinition definition,
+        @Nullable Start start,
+        List<Terms> rateLimits,
+        List<Long> adoptedFrom,
+        List<PartitionEntry> partitions,
+        List<CountsEntry> counts) {
+    /**
+     * How a stream's clock started.
+     *
+     * @param origin the newest slide that was closed already
+     * @param version the control state's version that started it
+     * @param live null unless it has gone from a manual clock to the wall's
+     */
+    public record Start(long origin, long version, @Nullable Live live) {}
+
+    /** When a stream went live, and the first slide that ceilings apply to. */
+    public record Live(long atMs, long fromSlide) {}
+
+    /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. Its timing had never changed. */
+    public StreamEntry {
+        adoptedFrom = Objects.requireNonNullElse(adoptedFrom, List.of());
+        Timing only = Timing.of(definition.schema(), null);
+        rateLimits = rateLimits.stream()
+                .map(terms ->
+                        terms.timing() != null ? terms : new Terms(terms.fromSlide(), terms.readingsPerSlide(), only))
+                .toList();
+    }
+
+    public String name() {
+        return definition.name();
+    }
+
+    public StreamSchema schema() {
+        return definition.schema();
+    }
+
+    /** The schema that it started with, by which a partition's log begins. */
+    public StreamSchema firstSchema() {
+        return firstTiming().applyTo(schema());
+    }
+
+    public Timetable timetable() {
+        return new Timetable(firstTiming(), terms(), definition.wallClock());
+    }
+
+    /** Its terms as they stand. Tentative ones are settled by their adoption, at the slide that it names. */
+    public List<Terms> terms() {
+        List<Terms> terms = new ArrayList<>(rateLimits);
+        for (int index = 1; index < terms.size(); index++) {
+            Terms asked = terms.get(index);
+            if (asked.tentative()) {
+                boolean settled = index <= adoptedFrom.size();
+                long from = settled
+                        ? adoptedFrom.get(index - 1)
+                        : Math.max(asked.fromSlide(), terms.get(index - 1).fromSlide() + 1);
+                terms.set(index, new Terms(from, asked.readingsPerSlide(), asked.timing(), !settled));
+            }
+        }
+        if (forgotten() > 0) {
+            terms.set(0, Terms.before(Objects.requireNonNull(terms.get(1).timing()), forgotten()));
+        }
+        return terms;
+    }
+
+    /** Drops the changes that others had replaced by a slide. The first terms stay, since a partition's log begins by them. */
+    public StreamEntry forgettingTermsBefore(long slide) {
+        int replaced =
+                (int) adoptedFrom.stream().skip(1).filter(from -> from <= slide).count();
+        if (replaced == 0) {
+            return this;
+        }
+        Terms first = rateLimits.getFirst();
+        List<Terms> kept = new ArrayList<>(rateLimits.subList(replaced, rateLimits.size()));
+        kept.set(
+                0,
+                new Terms(first.fromSlide(), first.readingsPerSlide(), first.timing(), false, forgotten() + replaced));
+        List<Long> slides = List.copyOf(adoptedFrom.subList(replaced, adoptedFrom.size()));
+        return new StreamEntry(id, definition, start, kept, slides, partitions, counts);
+    }
+
+    private int forgotten() {
+        return rateLimits.getFirst().forgotten();
+    }
+
+    private Timing firstTiming() {
+        return Objects.requireNonNull(rateLimits.getFirst().timing());
+    }
+
+    /** The newest slide whose results have no ceiling, since it belongs to the manual clock. */
+    public long manualThrough() {
+        if (!definition.wallClock()) {
+            return Long.MAX_VALUE;
+        }
+        return start == null || start.live == null ? Long.MIN_VALUE : start.live.fromSlide - 1;
+    }
+
+    public boolean hasCeilingAt(long slide) {
+        return slide > manualThrough();
+    }
+
+    /** Long.MIN_VALUE unless it has gone from a manual clock to the wall's. */
+    public long wentLiveAtMs() {
+        return start == null || start.live == null ? Long.MIN_VALUE : start.live.atMs;
+    }
+
+    public long origin() {
+        return Objects.requireNonNull(start).origin;
+    }
+
+    public Optional<PartitionEntry> partition(int number) {
+        int low = 0;
+        int high = partitions.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (partitions.get(middle).number() < number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < partitions.size() && partitions.get(low).number() == number
+                ? Optional.of(partitions.get(low))
+                : Optional.empty();
+    }
+
+    /** The partitions that take new readings, in the order of their ranges. */
+    public List<PartitionEntry> currentPartitions() {
+        return partitions.stream()
+                .filter(PartitionEntry::current)
+                .sorted(Comparator.comparingLong(partition -> partition.keys().from()))
+                .toList();
+    }
+
+    /** Whether some partition is still being prepared. */
+    public boolean splitting() {
+        return partitions.stream().anyMatch(PartitionEntry::pending);
+    }
+
+    /** The partitions that together hold a slide. Empty if it is so old that some of them have been deleted. */
+    public List<PartitionEntry> ownersOf(long slide) {
+        List<PartitionEntry> owners =
+                partitions.stream().filter(partition -> partition.owns(slide)).toList();
+        return owners.stream().mapToLong(owner -> owner.keys().width()).sum() == HashRange.ALL.width()
+                ? owners
+                : List.of();
+    }
+
+    /** The partitions that one is being, or was, split into. */
+    public List<PartitionEntry> childrenOf(int number) {
+        return partitions.stream()
+                .filter(child -> child.parent() != null && child.parent().number() == number)
+                .toList();
+    }
+
+    /** The slide that a partition's blocks start after. */
+    public long originOf(PartitionEntry partition) {
+        return partition.parent() == null ? origin() : partition.parent().origin();
+    }
+
+    /** The sets of counts of a measure, oldest first. A later one was made for history that the others had let go. */
+    public List<CountsEntry> countsOf(Measure measure) {
+        return counts.stream().filter(entry -> entry.measure().equals(measure)).toList();
+    }
+
+    /** The counts that a started task reads for one of its measures. */
+    public CountsEntry countsOf(TaskEntry task, Measure measure) {
+        return countsOf(measure).stream()
+                .filter(entry -> task.counts().isEmpty() || task.counts().contains(entry.id()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** How many times the terms that its partitions judge by have changed. */
+    public int changes() {
+        return forgotten() + rateLimits.size() - 1;
+    }
+
+    /** How many of those changes every partition has committed. */
+    public int adopted() {
+        return forgotten() + adoptedFrom.size();
+    }
+
+    /** For an adopted change that was meant to begin at a slide, where it did. Any other slide is returned as it is. */
+    public long adoptedSlide(long intended) {
+        return IntStream.range(0, adoptedFrom.size())
+                .filter(change -> rateLimits.get(change + 1).fromSlide() == intended)
+                .mapToLong(adoptedFrom::get)
+                .findFirst()
+                .orElse(intended);
+    }
+
+    /** The most readings that the slides (after, through] can ever hold; empty if ingest enforces no limit on some. */
+    public OptionalLong maxReadings(long after, long through) {
+        List<Terms> terms = terms();
+        BigInteger readings = BigInteger.ZERO;
+        for (long slide = Math.max(after, origin()) + 1; slide <= through; ) {
+            long most = 0;
+            long end = through;
+            // A limit may be in use from its own first slide until the next one is adopted.
+            for (int index = 0; index < terms.size(); index++) {
+                Terms limit = terms.get(index);
+                long last = index < adoptedFrom.size() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
+                if (slide < limit.fromSlide()) {
+                    end = Math.min(end, limit.fromSlide() - 1);
+                } else if (slide <= last) {
+                    if (limit.readingsPerSlide() == 0) {
+                        return OptionalLong.empty();
+                    }
+                    // Changes stored in format 3 were never tentative. Their slides may mix the shares of two limits.
+                    most = limit.tentative()
+                            ? Math.max(most, limit.readingsPerSlide())
+                            : most + limit.readingsPerSlide();
+                    end = Math.min(end, last);
+                }
+            }
+            readings = readings.add(BigInteger.valueOf(end - slide + 1).multiply(BigInteger.valueOf(most)));
+            slide = end + 1;
+        }
+        // Far beyond any useful bound, and small enough to add to.
+        return readings.bitLength() < 60 ? OptionalLong.of(readings.longValue()) : OptionalLong.empty();
+    }
+
+    /** The name of a partition's consensus group. */
+    public String groupOf(int partition) {
+        return groupPrefix() + partition;
+    }
+
+    /** The numbers of the partitions that some groups' names stand for, in this stream. */
+    IntStream numbersOf(List<String> groups) {
+        return groups.stream()
+                .filter(group -> group.startsWith(groupPrefix()))
+                .mapToInt(
+                        group -> Integer.parseInt(group.substring(groupPrefix().length())));
+    }
+
+    private String groupPrefix() {
+        return "partition-" + id + "-";
+    }
+
+    public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {
+        return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
+    }
+
+    /** Every partition has committed its first changes, before it used any slide past {@code inUse}. */
+    StreamEntry withAdoptions(int changes, long inUse) {
+        List<Long> slides = new ArrayList<>(adoptedFrom);
+        while (forgotten() + slides.size() < changes) {
+            long after = slides.isEmpty() ? inUse : Math.max(inUse, slides.getLast());
+            slides.add(Math.max(rateLimits.get(slides.size() + 1).fromSlide(), after + 1));
+        }
+        return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts);
+    }
+
+    /** A slide that has ended by now and comes before the change's first is the backfill's. */
+    StreamEntry goingLive(long nowMs, long fromSlide) {
+        Live live = new Live(nowMs, Math.min(fromSlide, StreamSchema.slideOf(nowMs)));
+        return withStart(new Start(origin(), Objects.requireNonNull(start).version, live));
+    }
+
+    public StreamEntry withStart(Start newStart) {
+        return new StreamEntry(id, definition, newStart, rateLimits, adoptedFrom, partitions, counts);
+    }
+
+    public StreamEntry withLayout(List<PartitionEntry> newPartitions, List<CountsEntry> newCounts) {
+        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, newPartitions, newCounts);
+    }
+}

@@ -1,0 +1,73 @@
+package io.surety.control.catalog;
+
+import io.surety.query.manifest.Contract;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.QueryPlan;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task in the catalog.
+ *
+ * @param first its first window_end; null until its stream's clock has started
+ * @param earlierContracts those that still govern slides from before the definition last changed, oldest first
+ * @param counts the ids of the counts that it reads. Empty for a task of an earlier release, which had one set for a measure.
+ */
+public record TaskEntry(
+        long id,
+        TaskDefinition definition,
+        long streamId,
+        @Nullable Long first,
+        List<EarlierContract> earlierContracts,
+        List<Long> counts) {
+    public TaskEntry {
+        counts = Objects.requireNonNullElse(counts, List.of());
+    }
+
+    /** A contract that holds up to a slide. */
+    public record EarlierContract(long through, Contract contract) {}
+
+    public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
+        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts);
+    }
+
+    public TaskEntry withPlan(QueryPlan plan) {
+        return withDefinition(definition.withPlan(plan), earlierContracts);
+    }
+
+    public String name() {
+        return definition.name();
+    }
+
+    public QueryPlan plan() {
+        return definition.plan();
+    }
+
+    public int priority() {
+        return definition.contract().priority();
+    }
+
+    /** The slide that its feeds start after. */
+    public long start() {
+        return Objects.requireNonNull(first) - 1;
+    }
+
+    /** The first window_end past a slide. */
+    public long resultAfter(long slide) {
+        return plan().resultAfter(slide);
+    }
+
+    /** The last window_end at or before a slide, which may be before the task's first. */
+    public long resultThrough(long slide) {
+        return plan().resultThrough(slide);
+    }
+
+    /** The contract of a slide, and the last slide that it holds for. */
+    public EarlierContract contractAt(long slide) {
+        return earlierContracts.stream()
+                .filter(earlier -> slide <= earlier.through)
+                .findFirst()
+                .orElse(new EarlierContract(Long.MAX_VALUE, definition.contract()));
+    }
+}

@@ -1,0 +1,128 @@
+package io.surety.control.catalog;
+
+import io.surety.api.Applied;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Carries out a user's {@link Request} at most once, and only on the streams and tasks that it was made for. */
+public final class UserEdits {
+    private UserEdits() {}
+
+    /** Applies a request's manifest, or if it has been applied already, says again what that did. */
+    public static Applied apply(Draft draft, Manifest manifest, Request request) {
+        Applied changes = request.once(draft, () -> {
+            requireSameBasis(draft.map(), manifest, request.overtakenBy(draft));
+            Applied applied = CatalogEdits.apply(draft, manifest);
+            return new Applied(changed(applied.streams()), changed(applied.tasks()));
+        });
+        return new Applied(
+                recall(
+                        manifest.streams().stream().map(stream -> CatalogEdits.unchanged(draft.map(), stream)),
+                        changes.streams()),
+                recall(
+                        manifest.tasks().stream().map(task -> CatalogEdits.unchanged(draft.map(), task)),
+                        changes.tasks()));
+    }
+
+    public static void deleteStream(Draft draft, String name, Request request) {
+        request.once(draft, () -> {
+            CatalogEdits.deleteStream(draft, streamOf(draft, name, request));
+            return new Applied(deleted(name), List.of());
+        });
+    }
+
+    public static void deleteTask(Draft draft, String name, Request request) {
+        request.once(draft, () -> {
+            CatalogEdits.deleteTask(
+                    draft,
+                    meant(
+                            "task",
+                            name,
+                            draft.map().task(name),
+                            request.overtakenBy(draft).tasks()));
+            return new Applied(List.of(), deleted(name));
+        });
+    }
+
+    /** It leaves no receipt: a clock never goes back, so a second copy has nothing to do. */
+    public static void advanceClock(Draft draft, String name, long nowMs, Request request) {
+        CatalogEdits.advanceClock(draft, streamOf(draft, name, request), nowMs);
+    }
+
+    public static void drain(Draft draft, String node, boolean drain, Request request) {
+        request.once(draft, () -> {
+            NodeEdits.drain(draft, node, drain);
+            return Request.NO_CHANGES;
+        });
+    }
+
+    private static StreamEntry streamOf(Draft draft, String name, Request request) {
+        return meant(
+                "stream",
+                name,
+                draft.map().stream(name),
+                request.overtakenBy(draft).streams());
+    }
+
+    private static <T> T meant(String kind, String name, Optional<T> present, List<Applied.Change> since) {
+        if (present.isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "there is no " + kind + " " + name);
+        }
+        if (since.stream()
+                .anyMatch(
+                        change -> change.name().equals(name) && change.action().equals("created"))) {
+            throw new SuretyException(
+                    ErrorCode.NOT_FOUND, "the present " + kind + " " + name + " was created after this call began");
+        }
+        return present.get();
+    }
+
+    /**
+     * A manifest was planned and checked against the streams that it declares or reads, in any case of their names, and
+     * against its own tasks. A stream's new terms were also checked against all the other tasks.
+     */
+    private static void requireSameBasis(ClusterMap map, Manifest manifest, Applied since) {
+        List<String> streams = Stream.concat(
+                        manifest.streams().stream().map(StreamDefinition::name),
+                        manifest.tasks().stream().map(TaskDefinition::stream))
+                .toList();
+        List<String> tasks = manifest.tasks().stream().map(TaskDefinition::name).toList();
+        boolean changesStream = CatalogEdits.redefines(map, new Manifest(manifest.streams(), List.of()));
+        Stream.concat(
+                        since.streams().stream()
+                                .filter(change -> streams.stream().anyMatch(change.name()::equalsIgnoreCase))
+                                .map(change -> "stream " + change.name() + " was " + change.action()),
+                        since.tasks().stream()
+                                .filter(change -> changesStream || tasks.contains(change.name()))
+                                .map(change -> "task " + change.name() + " was " + change.action()))
+                .findFirst()
+                .ifPresent(change -> {
+                    throw new SuretyException(ErrorCode.STALE_TICKET, change + " while this manifest was on its way");
+                });
+    }
+
+    private static List<Applied.Change> deleted(String name) {
+        return List.of(new Applied.Change(name, "deleted", null));
+    }
+
+    private static List<Applied.Change> changed(List<Applied.Change> all) {
+        return all.stream()
+                .filter(change -> !change.action().equals(CatalogEdits.UNCHANGED))
+                .toList();
+    }
+
+    private static List<Applied.Change> recall(Stream<Applied.Change> ifUnchanged, List<Applied.Change> changed) {
+        return ifUnchanged
+                .map(same -> changed.stream()
+                        .filter(change -> change.name().equals(same.name()))
+                        .findFirst()
+                        .orElse(same))
+                .toList();
+    }
+}

@@ -1,0 +1,106 @@
+package io.surety.control.history;
+
+import io.surety.api.Refusals;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.storage.CheckedFile;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this node's counts of refusals on its disk, so that its next run can report them. Used on the main loop. */
+final class RefusalFile {
+    private static final Logger LOG = LoggerFactory.getLogger(RefusalFile.class);
+    private static final String PATH = "refusals";
+    private static final int FORMAT_VERSION = 1;
+
+    /** So many restarts in a row may go unseen by any controller. */
+    private static final int MAX_EARLIER_RUNS = 8;
+
+    /** Leaves the disk to the logs, however much is refused. */
+    private static final long MS_BETWEEN_WRITES = 10;
+
+    /** A sender's answer matters more than its count, and must not wait for a disk that hangs. */
+    private static final long PATIENCE_MS = 250;
+
+    private final Platform platform;
+    private final Loop loop;
+    private final Refusals refusals;
+    private final LongSupplier generation;
+    private final List<NodeRun.Ended> earlier;
+    private NodeRun.@Nullable Ended written;
+    private @Nullable CompletableFuture<Boolean> next;
+    private boolean writing;
+
+    RefusalFile(Platform platform, Refusals refusals, LongSupplier generation) {
+        this.platform = platform;
+        this.loop = platform.mainLoop();
+        this.refusals = refusals;
+        this.generation = generation;
+        List<NodeRun.Ended> stored = read();
+        this.earlier = stored.subList(Math.max(0, stored.size() - MAX_EARLIER_RUNS), stored.size());
+    }
+
+    /** Oldest first. */
+    List<NodeRun.Ended> earlier() {
+        return earlier;
+    }
+
+    /** Completes once all that has been counted so far is on disk, or the disk has had its chance. It never fails. */
+    CompletableFuture<Boolean> save() {
+        if (next == null) {
+            next = new CompletableFuture<>();
+            CompletableFuture<Boolean> waiting = next;
+            loop.schedule(PATIENCE_MS, () -> waiting.complete(false));
+        }
+        CompletableFuture<Boolean> saved = next;
+        write();
+        return saved;
+    }
+
+    private void write() {
+        CompletableFuture<Boolean> waiting = next;
+        if (writing || waiting == null) {
+            return;
+        }
+        next = null;
+        NodeRun.Ended run = new NodeRun.Ended(generation.getAsLong(), refusals.counts());
+        if (run.equals(written)) {
+            waiting.complete(true);
+            return;
+        }
+        writing = true;
+        byte[] content = NodeRun.ENDED.encode(
+                Stream.concat(earlier.stream(), Stream.of(run)).toList());
+        loop.when(
+                CheckedFile.write(platform.disk(), PATH, FORMAT_VERSION, content),
+                _ -> {
+                    written = run;
+                    finish(waiting, true);
+                },
+                _ -> finish(waiting, false));
+    }
+
+    private void finish(CompletableFuture<Boolean> waiting, boolean saved) {
+        waiting.complete(saved);
+        loop.schedule(MS_BETWEEN_WRITES, () -> {
+            writing = false;
+            write();
+        });
+    }
+
+    private List<NodeRun.Ended> read() {
+        try {
+            byte[] stored = CheckedFile.read(platform.disk(), PATH, FORMAT_VERSION);
+            return stored == null ? List.of() : NodeRun.ENDED.decode(stored);
+        } catch (UncheckedIOException unreadable) {
+            LOG.warn("{} cannot be read: {}", PATH, unreadable.getMessage());
+            return List.of();
+        }
+    }
+}

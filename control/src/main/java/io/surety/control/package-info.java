@@ -1,0 +1,2 @@
+/** The control group, its leader, and each node's view of it. */
+package io.surety.control;

@@ -1,0 +1,201 @@
+package io.surety.control.planning;
+
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Part;
+import io.surety.control.catalog.Placement;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One round's placements as they are being changed, with the load that each node will have once all moves are done. */
+final class Layout {
+    /** Parts may be moved to a node up to this share of its room for keys. Past it, the node slows its partitions' growth. */
+    private static final double ROOMY = 0.5;
+
+    private final Draft draft;
+    private final Loads loads;
+    private final ToDoubleFunction<Part> weights;
+    private final ToLongFunction<Part> heapBytes;
+    private final Map<String, Part> parts = new LinkedHashMap<>();
+    private final Map<String, String> domains = new HashMap<>();
+    private final Map<String, String> zoneByNode = new HashMap<>();
+    private final Map<String, Double> carried = new HashMap<>();
+    private final Map<String, Long> heapCarried = new HashMap<>();
+    private final Map<String, Integer> copiesArriving = new HashMap<>();
+    private final List<String> draining;
+    private final List<String> usable;
+    private final Set<String> usableDomains = new HashSet<>();
+    private final boolean lightened;
+
+    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights, ToLongFunction<Part> heapBytes) {
+        ClusterMap map = draft.map();
+        this.draft = draft;
+        this.loads = loads;
+        this.weights = weights;
+        this.heapBytes = heapBytes;
+        this.lightened = !map.overload().lightened().isEmpty();
+        this.draining = map.draining();
+        this.usable = map.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> loads.answered(node) && !draining.contains(node) && !map.keptForControl(node))
+                .toList();
+        map.nodes().forEach(node -> domains.put(node.id(), node.failureDomain()));
+        map.nodes().forEach(node -> zoneByNode.put(node.id(), node.zone()));
+        usable.forEach(node -> usableDomains.add(domains.get(node)));
+        for (Part part : Part.allOf(map)) {
+            parts.put(part.name(), part);
+            count(part, 1);
+        }
+    }
+
+    Loads loads() {
+        return loads;
+    }
+
+    List<Part> parts() {
+        return List.copyOf(parts.values());
+    }
+
+    /** The nodes that may take copies. */
+    List<String> usable() {
+        return usable;
+    }
+
+    boolean removed(String node) {
+        return !domains.containsKey(node);
+    }
+
+    boolean draining(String node) {
+        return draining.contains(node);
+    }
+
+    String whyAbsent(String node) {
+        return draft.unreachable().contains(node) ? "it is unreachable" : "its disk hangs";
+    }
+
+    boolean overloaded() {
+        return lightened;
+    }
+
+    /** Whether an overload has left some task's rows to this replica. */
+    boolean computesAlone(Part part, String node) {
+        return lightened
+                && part.kind() == Part.Kind.PARTITION
+                && part.placement().replicas().getFirst().equals(node);
+    }
+
+    double weight(Part part) {
+        return weights.applyAsDouble(part);
+    }
+
+    /** The weight that a node's replicas will have, for each of its cores. */
+    double load(String node) {
+        return carried.getOrDefault(node, 0.0) / loads.cores(node);
+    }
+
+    /** The share of its room for keys that a node's replicas will take. */
+    double fullness(String node) {
+        return (double) heapCarried.getOrDefault(node, 0L) / loads.mostKeyBytes(node);
+    }
+
+    /** What a part adds to a node's {@link #fullness}. */
+    double shareOf(Part part, String node) {
+        return (double) heapBytes.applyAsLong(part) / loads.mostKeyBytes(node);
+    }
+
+    /** Whether a part leaves a node room on its disk, and either room for keys or no less than the node that it came from. */
+    boolean fits(Part part, String from, String to) {
+        return !loads.diskIsLow(to)
+                && (shareOf(part, to) == 0
+                        || fullness(to) + shareOf(part, to) <= Math.max(ROOMY, fullness(from) - shareOf(part, from)));
+    }
+
+    /** The rate limit: a node fills one new copy at a time. */
+    boolean receiving(String node) {
+        return copiesArriving.getOrDefault(node, 0) > 0;
+    }
+
+    /** Empty for a node that declares none. */
+    String zoneOf(String node) {
+        return zoneByNode.getOrDefault(node, "");
+    }
+
+    long zones(List<String> nodes) {
+        return nodes.stream().map(domains::get).distinct().count();
+    }
+
+    /** How many zones a part would span with {@code to} in place of {@code from}. */
+    long zonesAfter(Part part, String from, String to) {
+        return zones(
+                Stream.concat(part.placement().replicas().stream().filter(node -> !node.equals(from)), Stream.of(to))
+                        .toList());
+    }
+
+    /** Whether some usable node is in a zone that none of these is in. */
+    boolean hasZoneBeyond(List<String> nodes) {
+        return !nodes.stream().map(domains::get).toList().containsAll(usableDomains);
+    }
+
+    /** The best node to take the place of {@code from}: in a zone of its own, with room, free to start now, and least loaded. */
+    Optional<String> replacementFor(Part part, String from) {
+        List<String> taken = part.placement().replicas().stream()
+                .filter(node -> !node.equals(from))
+                .map(domains::get)
+                .toList();
+        return usable.stream()
+                .filter(node -> !part.placement().replicas().contains(node))
+                .min(Comparator.<String, Boolean>comparing(node -> taken.contains(domains.get(node)))
+                        .thenComparing(loads::diskIsLow)
+                        .thenComparingDouble(node ->
+                                shareOf(part, node) == 0 ? 0 : Math.max(ROOMY, fullness(node) + shareOf(part, node)))
+                        .thenComparing(this::receiving)
+                        .thenComparingDouble(this::load));
+    }
+
+    void place(Part part, Placement placement) {
+        Part placed = part.with(part.started() ? placement : Placement.on(placement.destination()));
+        count(part, -1);
+        count(placed, 1);
+        parts.put(part.name(), placed);
+    }
+
+    void place(Part part, Placement placement, String action, String cause) {
+        place(part, placement);
+        draft.record(action, cause);
+    }
+
+    void startMove(Part part, String from, String to, String cause) {
+        place(
+                part,
+                part.placement().startMove(from, to),
+                "began to move " + part.title() + " from " + from + " to " + to,
+                cause);
+    }
+
+    void save() {
+        Part.placeAll(
+                draft, part -> Objects.requireNonNull(parts.get(part.name())).placement());
+    }
+
+    private void count(Part part, int sign) {
+        for (String node : part.placement().destination()) {
+            carried.merge(node, sign * weight(part), Double::sum);
+            heapCarried.merge(node, sign * heapBytes.applyAsLong(part), Long::sum);
+        }
+        Placement.Move move = part.placement().move();
+        if (move != null && !move.retiring()) {
+            copiesArriving.merge(move.to(), sign, Integer::sum);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.surety.control.planning;
+
+import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.Part;
+import io.surety.dataflow.load.DiskWatch;
+import io.surety.dataflow.load.NodeLoad;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One survey's view of the nodes.
+ *
+ * @param nodes those that answered, and that act on a state no older than the survey before
+ * @param busyByNode also has the nodes that were too busy to answer in full
+ * @param absent those that have been unreachable, or had a disk that hangs, for so long that their copies should be rebuilt
+ */
+public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
+    /** A node that is busier than this is short of CPU. */
+    static final double SHORT = 0.8;
+
+    /** Whether every one of these nodes has a full, current copy of the part. */
+    boolean ready(Part part, List<String> hosts) {
+        return hosts.stream().map(node -> replica(part, node)).allMatch(replica -> replica != null && replica.ready());
+    }
+
+    /** Whether the part's replicas all agree that they alone vote. */
+    boolean settled(Part part) {
+        List<String> replicas = part.placement().replicas();
+        return part.kind() == Part.Kind.RANGE
+                || replicas.stream()
+                        .map(node -> replica(part, node))
+                        .allMatch(replica -> replica != null
+                                && replica.voters().size() == replicas.size()
+                                && replica.voters().containsAll(replicas));
+    }
+
+    /** Whether two of the part's replicas answer, and neither counts on a node's vote. */
+    boolean doesWithout(Part part, String node) {
+        List<NodeLoad.Replica> answering = part.placement().replicas().stream()
+                .flatMap(host -> Stream.ofNullable(replica(part, host)))
+                .toList();
+        return answering.size() >= NodeEdits.FEWEST_COPIES
+                && answering.stream().noneMatch(replica -> replica.voters().contains(node));
+    }
+
+    NodeLoad.@Nullable Replica replica(Part part, String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? null : load.replicas().get(part.name());
+    }
+
+    boolean answered(String node) {
+        return nodes.containsKey(node);
+    }
+
+    /** 0 for a node that said nothing. */
+    double busy(String node) {
+        return busyByNode.getOrDefault(node, 0.0);
+    }
+
+    /** How many of a node's workers a task's keyed operators occupy. */
+    double taskCores(String node, long taskId) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? 0 : load.taskCores().getOrDefault(taskId, 0.0);
+    }
+
+    double sum(ToDoubleFunction<String> ofNode) {
+        return nodes.keySet().stream().mapToDouble(ofNode).sum();
+    }
+
+    boolean diskIsLow(String node) {
+        NodeLoad load = nodes.get(node);
+        return load != null && load.disk() == DiskWatch.State.LOW;
+    }
+
+    long mostKeyBytes(String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? Long.MAX_VALUE : load.mostKeyBytes();
+    }
+
+    int cores(String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? 1 : load.cores();
+    }
+}

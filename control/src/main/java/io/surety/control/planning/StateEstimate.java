@@ -1,0 +1,132 @@
+package io.surety.control.planning;
+
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.ingest.Room;
+import io.surety.operators.keyed.GroupEstimate;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregation;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/**
+ * Roughly what one of a task's three replicas holds. Much depends on how often values repeat, which no manifest says. So
+ * it gives both ends: sizes measured on the plug trace, and those for values that never repeat.
+ */
+public final class StateEstimate {
+    private static final long ASSUMED_RATE = 100_000;
+    private static final int KEYS = 100_000;
+    private static final double BLOCK_BYTES_PER_READING_AND_COLUMN = 1.6;
+    private static final double COUNTS_BYTES_PER_READING = 0.22;
+    private static final double COUNTS_BYTES_PER_SLIDE = 45;
+    private static final double DISK_BYTES_PER_DISTINCT_VALUE = 8;
+    private static final double TREE_BYTES = 8e6;
+    private static final double TREE_BYTES_PER_DISTINCT_VALUE = 30;
+    private static final double SELECTED_BYTES_PER_READING = 1;
+    private static final List<String> UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB");
+
+    private final QueryPlan plan;
+    private final StreamSchema schema;
+    private final double rate;
+    private final LongFunction<String> formatMs;
+    private final List<String> lines = new ArrayList<>();
+
+    private StateEstimate(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+        this.formatMs = formatMs;
+        this.plan = plan;
+        this.schema = stream.schema();
+        this.rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
+    }
+
+    /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
+    public static List<String> of(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+        StateEstimate estimate = new StateEstimate(plan, stream, formatMs);
+        estimate.lines.add("for each of three replicas, at "
+                + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
+                + " readings a second:");
+        estimate.addOpenReadings();
+        plan.globals().stream().map(GlobalWindow::of).distinct().forEach(estimate::addCounts);
+        if (plan.keyed() != null) {
+            estimate.addKeyed(plan.keyed());
+        }
+        return estimate.lines;
+    }
+
+    /** How many keys there are is not declared anywhere, so their cost is given by the hundred thousand. */
+    private void addOpenReadings() {
+        long seconds = Math.ceilDiv(schema.latenessMs(), 1000) + 1;
+        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: "
+                + size(rate * seconds * Room.bytesPerOpenReading(schema)) + " of heap, and "
+                + size((double) KEYS * Room.bytesPerKey(0)) + " for each " + KEYS + " keys");
+    }
+
+    private void addCounts(GlobalWindow window) {
+        boolean valued = window.measure().value() != null;
+        boolean ranked = plan.globals().stream()
+                .anyMatch(aggregate -> aggregate.kind() == GlobalAggregate.Kind.QUANTILE
+                        && GlobalWindow.of(aggregate).equals(window));
+        double readings = rate * window.seconds();
+        lines.add("  " + length(window.seconds()) + " of counts: "
+                + size(COUNTS_BYTES_PER_SLIDE * window.seconds() + (valued ? readings * COUNTS_BYTES_PER_READING : 0))
+                + " of disk" + (ranked ? ", " + size(TREE_BYTES) + " of heap" : ""));
+        if (valued) {
+            addIfNoRepeats(size(readings * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk"
+                    + (ranked ? ", " + size(readings * TREE_BYTES_PER_DISTINCT_VALUE) + " of heap" : ""));
+        }
+    }
+
+    private void addKeyed(KeyedPlan keyed) {
+        double values = rate
+                * keyed.longestWindowSeconds()
+                * Math.max(1, schema.valueColumns().size() + (schema.sequenceColumn() < 0 ? 0 : 1));
+        lines.add("  " + length(keyed.longestWindowSeconds()) + " of readings: "
+                + size(values * BLOCK_BYTES_PER_READING_AND_COLUMN) + " of disk");
+        addIfNoRepeats(size(values * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk");
+        for (int index = 0; index < keyed.windows().size(); index++) {
+            addGroups(keyed.windows().get(index), GroupEstimate.of(plan, index, schema));
+        }
+    }
+
+    private void addGroups(WindowAggregation window, GroupEstimate groups) {
+        double readings = rate * window.windowSeconds();
+        String each = "  groups over " + length(window.windowSeconds()) + ": "
+                + size((double) groups.bytesPerGroup() * KEYS) + " of heap for each " + KEYS;
+        if (!window.valueGroups().isEmpty()) {
+            lines.add(each + ", where EACH DISTINCT VALUE of each group counts as one, at each partition and again at"
+                    + " each node with a subscriber. Grouping by the stream's first key column avoids this");
+            addIfNoRepeats(size(readings * groups.bytesPerGroup()) + " of heap");
+            return;
+        }
+        long quantiles = groups.quantileMeasures();
+        long distinct = groups.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
+        lines.add(each
+                + (quantiles > 0
+                        ? ", and " + size(quantiles * SELECTED_BYTES_PER_READING * readings) + " for their values"
+                        : "")
+                + (distinct > 0 ? ", and " + size((double) distinct) + " for each distinct value of each group" : ""));
+        if (quantiles + distinct > 0) {
+            addIfNoRepeats(size(readings * (quantiles * GroupEstimate.QUANTILE_BYTES_PER_VALUE + distinct))
+                    + " of heap for the values");
+        }
+    }
+
+    private void addIfNoRepeats(String sizes) {
+        lines.add("    if values never repeat: up to " + sizes);
+    }
+
+    private String length(long seconds) {
+        return formatMs.apply(seconds * 1000);
+    }
+
+    private static String size(double bytes) {
+        int unit = Math.clamp((int) Math.log10(bytes) / 3, 0, UNITS.size() - 1);
+        BigDecimal amount = BigDecimal.valueOf(bytes).movePointLeft(3 * unit).round(new MathContext(2));
+        return amount.stripTrailingZeros().toPlainString() + " " + UNITS.get(unit);
+    }
+}

@@ -1,0 +1,108 @@
+package io.surety.dataflow.feed;
+
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * Pulls feeds from whichever replica answers. A consumer names the slide that it has reached, so nothing can be taken
+ * twice or out of order, and a slow consumer holds nothing up. Any loop may call.
+ */
+public final class FeedReader {
+    /** For slides that may not exist yet: longer than the second between two of them. */
+    public static final long PATIENCE_FOR_NEW_MS = 1_300;
+
+    /** For slides that some replica is known to hold. */
+    public static final long PATIENCE_FOR_KNOWN_MS = 40;
+
+    /** Asks for (after, through], or as much of it as the replica has. */
+    record Request(FeedId feed, long after, long through) {}
+
+    static final Codec<Request> REQUEST = new Codec<>(
+            (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
+            in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
+    static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
+
+    /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
+    private static final long COPY_SPACING_MS = 8;
+
+    private static final long SHORT_HOLE_SLIDES = 16;
+
+    private final AtomicLong lastCopyTurnMs = new AtomicLong(Long.MIN_VALUE);
+    private final Links links;
+    private final FeedDirectory directory;
+    private final BackgroundPace pace;
+
+    FeedReader(Links links, FeedDirectory directory, BackgroundPace pace) {
+        this.pace = pace;
+        this.links = links;
+        this.directory = directory;
+    }
+
+    /** At least one slide past {@code after}. Fails if no replica has one soon. */
+    public CompletableFuture<Span> read(FeedId feed, long after, long through, long patienceMs) {
+        return orInPieces(feed, readUnlessLarge(feed, after, through, patienceMs));
+    }
+
+    /** The same, but with no slide if the next value is too large for one message. */
+    public CompletableFuture<Span> readUnlessLarge(FeedId feed, long after, long through, long patienceMs) {
+        return links.rpc()
+                .askAny(directory.replicas(feed), patienceMs, READ, new Request(feed, after, through))
+                .thenApply(Answer::value);
+    }
+
+    /** The slides past {@code after}, from one node if they fit a message. */
+    public CompletableFuture<Span> readFrom(String node, FeedId feed, long after) {
+        return orInPieces(feed, links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE)));
+    }
+
+    /** Fetches the large value at which a read has stopped, if it has. */
+    public CompletableFuture<Span> orInPieces(FeedId feed, CompletableFuture<Span> read) {
+        return read.thenCompose(span -> span.through() > span.after()
+                ? read
+                : Copying.fetch(
+                        links,
+                        directory.replicas(feed),
+                        new Copying.First(new Request(feed, span.after(), span.after() + 1), true)));
+    }
+
+    /**
+     * History from another node, for filling a hole here. During a move, the extra host may have the only copy. The
+     * sender paces a long copy, and so does this node if nothing relies on its replica yet.
+     *
+     * @param awaited whether commits may be waiting for it
+     */
+    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through, boolean awaited) {
+        // The first replica leads and is read first, so it is the last to be asked.
+        List<String> others = Stream.of(directory.replicas(feed).reversed(), directory.hosts(feed), otherHosts)
+                .flatMap(List::stream)
+                .distinct()
+                .filter(node -> !node.equals(links.self()))
+                .toList();
+        Loop loop = links.platform().mainLoop();
+        boolean brief = through - after <= SHORT_HOLE_SLIDES;
+        var first = new Copying.First(new Request(feed, after, through), awaited || brief);
+        CompletableFuture<Span> copy = Async.then(
+                loop, Async.delay(loop, brief ? 0 : takeCopyTurn()), _ -> Copying.fetch(links, others, first));
+        if (first.awaited() || directory.replicas(feed).contains(links.self())) {
+            return copy;
+        }
+        return Async.then(loop, copy, span -> Async.after(loop, pace.restAfterCopying(Copying.bytesIn(span)), span));
+    }
+
+    /** How long to wait for a turn. Each feed has one copy under way at most, which bounds the wait. */
+    private long takeCopyTurn() {
+        long nowMs = links.platform().clock().monotonicMs();
+        return lastCopyTurnMs.updateAndGet(lastMs -> Math.max(nowMs, lastMs + COPY_SPACING_MS)) - nowMs;
+    }
+}

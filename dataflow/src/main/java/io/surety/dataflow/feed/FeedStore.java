@@ -1,0 +1,218 @@
+package io.surety.dataflow.feed;
+
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.Async;
+import io.surety.mesh.Links;
+import io.surety.platform.Disk;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.storage.SegmentLimits;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** All of this node's feeds. Any loop may call. */
+public final class FeedStore {
+    private static final String DIRECTORY = "feeds";
+    private static final long MAINTENANCE_PERIOD_MS = 500;
+
+    /** An asker turns to another replica soon after this, so a later reply would be wasted. */
+    private static final long MAX_COPY_BACKLOG_MS = 1_000;
+
+    private static final long LIVE_SLIDES = 16;
+
+    private final Links links;
+    private final BackgroundPace pace;
+    private final Platform platform;
+    private final FeedDirectory directory;
+    private final SegmentLimits limits;
+    private final FeedReader reader;
+    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
+
+    public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits, BackgroundPace pace) {
+        this.pace = pace;
+        this.limits = limits;
+        this.links = links;
+        this.platform = links.platform();
+        this.directory = directory;
+        this.reader = new FeedReader(links, directory, pace);
+        links.rpc().serve(FeedReader.READ, request -> read(request));
+        links.rpc().serve(Copying.FIRST, this::copyFirst);
+        links.rpc().serve(Copying.REST, this::copyRest);
+
+        links.rpc()
+                .serve(
+                        Skip.STOCK,
+                        question -> directory.taskWasDeleted(question.feed())
+                                ? CompletableFuture.completedFuture(Skip.Stock.DELETED)
+                                : onFeed(question.feed(), Feed::loop, feed -> feed.stock(question.after())));
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+
+    public FeedReader reader() {
+        return reader;
+    }
+
+    /**
+     * Opens this node's copy. From then on it is used only on the given loop, which is reached through {@code upkeep} for the
+     * work that no reader waits for: forcing, trimming and copying.
+     */
+    public Feed open(FeedId id, Loop loop, Loop upkeep, Feed.Owner owner) {
+        return open(id, loop, upkeep, loop, owner);
+    }
+
+    /** The same for a feed that subscribers read, with a third way to the loop for those who are back in its history. */
+    public Feed open(FeedId id, Loop loop, Loop upkeep, Loop history, Feed.Owner owner) {
+        Feed feed = new Feed(id, loop, upkeep, history, owner, this);
+        feeds.put(id.toString(), feed);
+        return feed;
+    }
+
+    /** Deletes what an earlier run left of feeds that are not wanted, open or spared. */
+    public void deleteAllBut(List<FeedId> wanted, Predicate<String> spared) {
+        Set<String> keep = wanted.stream().map(FeedId::toString).collect(Collectors.toSet());
+        for (String name : disk().list(DIRECTORY)) {
+            if (!keep.contains(name) && !feeds.containsKey(name) && !spared.test(name)) {
+                disk().delete(DIRECTORY + "/" + name);
+            }
+        }
+    }
+
+    static String directoryOf(FeedId id) {
+        return sideDirectoryOf(id) + "/log";
+    }
+
+    static String sideDirectoryOf(FeedId id) {
+        return DIRECTORY + "/" + id;
+    }
+
+    SlideLog openLog(FeedId id, Loop loop) {
+        return SlideLog.open(disk(), directoryOf(id), loop, limits);
+    }
+
+    Disk disk() {
+        return platform.disk();
+    }
+
+    @Nullable
+    Mark mark(FeedId id) {
+        return directory.mark(id);
+    }
+
+    long sharedThrough(FeedId id) {
+        return directory.sharedThrough(id);
+    }
+
+    Loss lossOf(FeedId id, Loop loop) {
+        return new Loss(links, directory, id, loop);
+    }
+
+    CompletableFuture<Skip.Stock> stockAt(String node, FeedId id, long after) {
+        return links.rpc().call(node, Skip.STOCK, new Skip.Question(id, after));
+    }
+
+    Skip skip(Feed feed, String sender, List<String> replicas, long after, long through) {
+        return new Skip(links, reader, directory, feed, sender, replicas, after, through);
+    }
+
+    void discard(Feed feed) {
+        feeds.remove(feed.id().toString(), feed);
+        disk().delete(sideDirectoryOf(feed.id()));
+    }
+
+    private CompletableFuture<Span> read(FeedReader.Request request) {
+        return onFeed(
+                request.feed(),
+                isHistory(request.feed(), request.after()) ? Feed::history : Feed::loop,
+                feed -> feed.read(request.after(), request.through()));
+    }
+
+    /** There can be a thousand readers of old results, and live ones must not queue behind them. */
+    public boolean isHistory(FeedId feed, long after) {
+        Mark mark = directory.mark(feed);
+        return mark != null && after + LIVE_SLIDES < mark.safe();
+    }
+
+    private CompletableFuture<Copying.Start> copyFirst(Copying.First first) {
+        if (!first.awaited() && pace.backlogMs() > MAX_COPY_BACKLOG_MS) {
+            return Async.unavailable(links.self() + " has no time to spare for copies");
+        }
+        FeedReader.Request slides = first.slides();
+        return paced(
+                onFeed(
+                        slides.feed(),
+                        feed -> loopForCopy(feed, first.awaited()),
+                        feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
+                first.awaited(),
+                start -> Copying.bytesIn(start.span()));
+    }
+
+    private CompletableFuture<byte[]> copyRest(Copying.Rest rest) {
+        return paced(
+                onFeed(
+                        rest.feed(),
+                        feed -> loopForCopy(feed, rest.awaited()),
+                        feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
+                rest.awaited(),
+                piece -> piece.length);
+    }
+
+    private <T> CompletableFuture<T> paced(CompletableFuture<T> reply, boolean awaited, ToLongFunction<T> bytes) {
+        Loop loop = platform.mainLoop();
+        return awaited
+                ? reply
+                : Async.then(
+                        loop,
+                        reply,
+                        value -> Async.after(loop, pace.restAfterCopying(bytes.applyAsLong(value)), value));
+    }
+
+    /** Commits may wait for blocks. A derived feed's own loop may be held up for as long as an overload lasts. */
+    private static Loop loopForCopy(Feed feed, boolean awaited) {
+        return awaited && !feed.id().isDerived() ? feed.loop() : feed.upkeep();
+    }
+
+    private <T> CompletableFuture<T> onFeed(
+            FeedId id, Function<Feed, Loop> loop, Function<Feed, CompletableFuture<T>> step) {
+        Feed feed = feeds.get(id.toString());
+        return feed == null
+                ? Async.unavailable(id + " is not on this node")
+                : Async.call(loop.apply(feed), () -> step.apply(feed));
+    }
+
+    /** Forces the feeds, and says what this node holds. */
+    public CompletableFuture<List<Holding>> secure() {
+        List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
+        for (Feed feed : new TreeMap<>(feeds).values()) {
+            parts.add(Async.orElse(Async.call(feed.upkeep(), feed::secure).thenApply(Optional::of), Optional.empty()));
+        }
+        return Async.all(platform.mainLoop(), parts)
+                .thenApply(
+                        holdings -> holdings.stream().flatMap(Optional::stream).toList());
+    }
+
+    private void maintain() {
+        new TreeMap<>(feeds).forEach((name, feed) -> {
+            if (awaitingMaintenance.add(name)) {
+                feed.upkeep().execute(() -> {
+                    awaitingMaintenance.remove(name);
+                    feed.maintain();
+                });
+            }
+        });
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+}

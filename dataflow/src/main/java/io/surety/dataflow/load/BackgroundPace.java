@@ -1,0 +1,114 @@
+package io.surety.dataflow.load;
+
+import io.surety.platform.Clock;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.DoubleAdder;
+
+/**
+ * A node's one allowance for work that no result waits for: copies of history, imports and the loading of new replicas.
+ * Each such job reports its steps and rests as it is told, so together they use only what live work leaves. Safe on any
+ * loop.
+ */
+public final class BackgroundPace {
+    /** Live and background work together stay under this share of the cores, and so does the whole machine, with its kernel and neighbours. */
+    private static final double MOST_BUSY = 0.6;
+
+    /** Even on a full node a lost copy must be rebuilt in the end. */
+    private static final double LEAST_SHARE = 0.05;
+
+    /** Results that stay slow for this long with no background work are slow for another reason. */
+    private static final long LONGEST_STOP_MS = 30_000;
+
+    /** Reading or writing, checking, and the network. Most of it is the kernel's, so it cannot be timed here. */
+    private static final double COPY_MS_PER_BYTE = 12.0 / (1 << 20);
+
+    /** No step begins from just before a close until its results are usually out. */
+    private static final long QUIET_BEFORE_MS = 80;
+
+    private static final long QUIET_MS = 380;
+    private static final long SLIDE_MS = 1_000;
+
+    private final Clock clock;
+    private final int cores;
+    private final DoubleAdder computedMs = new DoubleAdder();
+    private final AtomicLong paidUpAtUs;
+    private volatile double spareShare = MOST_BUSY / 2;
+    private volatile long stopEndsAtMs = Long.MIN_VALUE;
+    private volatile long closeAtMs = Long.MIN_VALUE;
+    private boolean ceilingNear;
+    private double lastShare = spareShare;
+
+    public BackgroundPace(Clock clock, int cores) {
+        this.clock = clock;
+        this.cores = cores;
+        this.paidUpAtUs = new AtomicLong(Long.MIN_VALUE / 2);
+    }
+
+    /** Takes in the CPU time that the whole process has used in a period, background work included, and how idle the machine was. Called on the main loop. */
+    void measured(double processMs, double periodMs, double idleShare) {
+        double busyShare = Math.max(processMs / periodMs / cores, 1 - idleShare);
+        spareShare = MOST_BUSY - Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
+        // What was done on a full node is rested for sooner once there is room.
+        double cheaper = Math.min(1, lastShare / share());
+        long nowUs = clock.monotonicMs() * 1000;
+        paidUpAtUs.updateAndGet(atUs -> atUs <= nowUs ? atUs : nowUs + Math.round((double) (atUs - nowUs) * cheaper));
+        lastShare = share();
+    }
+
+    private double share() {
+        return isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
+    }
+
+    /** Takes in that a slide closes in so long, and another each second from then. */
+    public void expectClose(long inMs) {
+        closeAtMs = clock.monotonicMs() + inMs;
+    }
+
+    /** Takes in whether some task's results are coming near their ceiling. Called on the main loop. */
+    public void setCeilingNear(boolean near) {
+        if (near != ceilingNear) {
+            ceilingNear = near;
+            stopEndsAtMs = near ? clock.monotonicMs() + LONGEST_STOP_MS : Long.MIN_VALUE;
+        }
+    }
+
+    /** How long to rest after computing for so long. */
+    public long restAfterComputing(double cpuMs) {
+        computedMs.add(cpuMs);
+        return restAfter(cpuMs);
+    }
+
+    /** How long to rest after sending or receiving so much history. */
+    public long restAfterCopying(long bytes) {
+        return restAfter(COPY_MS_PER_BYTE * (double) bytes);
+    }
+
+    /** How long to rest after a step of which only the duration is known. */
+    public long restAfter(double workMs) {
+        long nowMs = clock.monotonicMs();
+        long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
+        long priceUs = Math.round(workMs * 1000 / (share() * cores));
+        paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
+        return outsideQuiet(backlogMs());
+    }
+
+    /** Lengthens a rest that would end while results are being made. */
+    long outsideQuiet(long restMs) {
+        long closeMs = closeAtMs;
+        if (closeMs == Long.MIN_VALUE) {
+            return restMs;
+        }
+        long intoQuietMs = Math.floorMod(clock.monotonicMs() + restMs - closeMs + QUIET_BEFORE_MS, SLIDE_MS);
+        return restMs + Math.max(0, QUIET_MS - intoQuietMs);
+    }
+
+    /** Whether a ceiling is near, so that even a job that must otherwise gain on live work should hold back. */
+    public boolean isStopped() {
+        return clock.monotonicMs() < stopEndsAtMs;
+    }
+
+    /** How long the work done so far has yet to be rested for. */
+    public long backlogMs() {
+        return Math.max(0, Math.floorDiv(paidUpAtUs.get(), 1000) - clock.monotonicMs());
+    }
+}

@@ -1,0 +1,16 @@
+package io.surety.dataflow.load;
+
+/** Something that a worker does for tasks. It has the highest priority of those that need it. */
+public sealed interface Work {
+    /** What is one task's alone: its root, its keyed operators and its results. */
+    record Task(long taskId) implements Work {}
+
+    /** Counting one measure at the partitions, and gathering those counts. */
+    record Counts(long countsId) implements Work {}
+
+    /** One window over a measure's counts, with or without a tree for ranks. */
+    record Window(long countsId, long seconds, boolean ranks) implements Work {}
+
+    /** What no result waits for, such as the rows of a replica that is moving in. */
+    record Spare() implements Work {}
+}

@@ -1,0 +1,152 @@
+package io.surety.dataflow.load;
+
+import io.surety.platform.Clock;
+import io.surety.platform.Loop;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Decides what a worker loop does next. Only one turn is ever queued on the loop, so no step waits for a backlog of less
+ * urgent ones. Ingest, tasks and upkeep share the time by start-time fair queueing: a step puts its kind off by its duration
+ * times a price, and the kind that is due first goes next. Any loop may submit.
+ */
+final class Worker {
+    // While all three have work, ingest gets 80% of the time, tasks 13% and upkeep 7%.
+    private static final int TASK_PRICE = 6;
+    private static final int UPKEEP_PRICE = 12;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Supplier<Priorities> priorities;
+    private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnQueued = new AtomicBoolean();
+    private final AtomicLong busyMs = new AtomicLong();
+    private final Map<Integer, Long> probedAtMsByPriority = new ConcurrentHashMap<>();
+    private volatile long steppedAtMs;
+
+    // Owned by the loop.
+    private final Lanes parts = new Lanes();
+    private final TaskSteps tasks = new TaskSteps();
+    private final Lanes upkeep = new Lanes();
+    private final Lanes.Lane maintenance = new Lanes.Lane();
+    private final Lanes.Lane history = new Lanes.Lane();
+    private final Lanes.Lane overdueRequests = new Lanes.Lane();
+    private long now;
+    private long partsDue;
+    private long upkeepDue;
+    private int barriers;
+
+    Worker(Loop loop, Clock clock, Supplier<Priorities> priorities) {
+        this.loop = loop;
+        this.clock = clock;
+        this.priorities = priorities;
+        this.steppedAtMs = clock.monotonicMs();
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** The time that it has spent in steps, waiting for a core or the disk included. */
+    AtomicLong busyMs() {
+        return busyMs;
+    }
+
+    long sinceLastStepMs() {
+        return clock.monotonicMs() - steppedAtMs;
+    }
+
+    /** How long it has left a probe of this work's priority waiting. Sends one if none waits. */
+    long lagMs(Work work) {
+        int priority = priorities.get().of(work);
+        long nowMs = clock.monotonicMs();
+        Long probedAtMs = probedAtMsByPriority.putIfAbsent(priority, nowMs);
+        if (probedAtMs != null) {
+            return nowMs - probedAtMs;
+        }
+        submit(work, Urgency.PROMPT, () -> {
+            probedAtMsByPriority.remove(priority);
+            return 0;
+        });
+        return 0;
+    }
+
+    void submit(Lanes.Lane lane, Step step) {
+        arrive(() -> parts.add(lane, step));
+    }
+
+    /** No task's step and no upkeep runs before this one has. */
+    void submitBarrier(Lanes.Lane lane, Step step) {
+        arrive(() -> {
+            barriers++;
+            parts.add(lane, () -> {
+                barriers--;
+                return step.run();
+            });
+        });
+    }
+
+    void submit(Work work, Urgency urgency, Step step) {
+        arrive(() -> tasks.add(work, urgency, clock.monotonicMs(), step));
+    }
+
+    void submitUpkeep(Step step) {
+        arrive(() -> upkeep.add(maintenance, step));
+    }
+
+    void submitHistory(Step step) {
+        arrive(() -> upkeep.add(history, step));
+    }
+
+    private void arrive(Runnable enqueue) {
+        arrivals.add(enqueue);
+        queueTurn();
+    }
+
+    private void queueTurn() {
+        if (turnQueued.compareAndSet(false, true)) {
+            loop.execute(this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        tasks.follow(priorities.get());
+        for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
+            enqueue.run();
+        }
+        if (overdueRequests.isEmpty() && tasks.hasOverdue(clock.monotonicMs())) {
+            upkeep.add(overdueRequests, () -> tasks.runOverdue(clock.monotonicMs()));
+        }
+        runNext();
+        steppedAtMs = clock.monotonicMs();
+        turnQueued.set(false);
+        if (!(arrivals.isEmpty() && parts.isEmpty() && tasks.isEmpty() && upkeep.isEmpty())) {
+            queueTurn();
+        }
+    }
+
+    private void runNext() {
+        long partsAt = parts.isEmpty() ? NEVER : Math.max(now, partsDue);
+        long tasksAt = tasks.isEmpty() || barriers > 0 ? NEVER : tasks.due(now);
+        long upkeepAt = upkeep.isEmpty() || barriers > 0 ? NEVER : Math.max(now, upkeepDue);
+        long firstAt = Math.min(partsAt, Math.min(tasksAt, upkeepAt));
+        if (firstAt == NEVER) {
+            return;
+        }
+        now = firstAt;
+        if (now == partsAt) {
+            partsDue = now + parts.runNext();
+        } else if (now == tasksAt) {
+            tasks.runNext(now, TASK_PRICE);
+        } else {
+            upkeepDue = now + UPKEEP_PRICE * upkeep.runNext();
+        }
+    }
+}

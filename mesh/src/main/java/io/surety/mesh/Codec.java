@@ -1,0 +1,102 @@
+package io.surety.mesh;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.query.Json;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+
+/** How one type of message is written and read. */
+public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
+    public static final Codec<byte[]> BYTES = new Codec<>(ByteWriter::putBytes, ByteReader::getBytes);
+
+    /** The rest of a message, for passing on what is already encoded. */
+    public static final Codec<byte[]> AS_IT_IS =
+            new Codec<>((out, bytes) -> out.putRaw(bytes, 0, bytes.length), in -> in.getRaw(in.remaining()));
+
+    public static final Codec<Long> LONG = new Codec<>(ByteWriter::putSigned, ByteReader::getSigned);
+    public static final Codec<Double> DOUBLE = new Codec<>(
+            (out, value) -> out.putLong(Double.doubleToLongBits(value)), in -> Double.longBitsToDouble(in.getLong()));
+    public static final Codec<String> STRING = new Codec<>(ByteWriter::putString, ByteReader::getString);
+    public static final Codec<Boolean> BOOLEAN = new Codec<>(ByteWriter::putBoolean, ByteReader::getBoolean);
+    public static final Codec<Span> SPAN = new Codec<>((out, span) -> span.write(out), Span::read);
+
+    /** For small records. Readings, counts and rows have binary forms of their own. */
+    public static <T> Codec<T> json(Class<T> type) {
+        return new Codec<>(
+                (out, value) -> out.putBytes(Json.MAPPER.writeValueAsBytes(value)),
+                in -> readJson(in.getBytes(), type));
+    }
+
+    private static <T> T readJson(byte[] json, Class<T> type) {
+        try {
+            return Optional.ofNullable(Json.MAPPER.readValue(json, type))
+                    .orElseThrow(() -> new MalformedBytesException("null is no " + type.getSimpleName()));
+        } catch (JacksonException e) {
+            throw new MalformedBytesException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
+        }
+    }
+
+    public void write(ByteWriter out, T value) {
+        writer.accept(out, value);
+    }
+
+    public T read(ByteReader in) {
+        try {
+            return reader.apply(in);
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            // Records check their own fields.
+            throw new MalformedBytesException(e.toString());
+        }
+    }
+
+    public Codec<List<T>> list() {
+        return new Codec<>(
+                (out, values) -> {
+                    out.putVarint(values.size());
+                    values.forEach(value -> write(out, value));
+                },
+                in -> {
+                    List<T> values = new ArrayList<>();
+                    for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                        values.add(read(in));
+                    }
+                    return values;
+                });
+    }
+
+    /** For maps with keys of this type, in their natural order. */
+    public <V> Codec<SortedMap<T, V>> mapTo(Codec<V> values) {
+        Codec<List<Map.Entry<T, V>>> entries = new Codec<Map.Entry<T, V>>(
+                        (out, entry) -> {
+                            write(out, entry.getKey());
+                            values.write(out, entry.getValue());
+                        },
+                        in -> Map.entry(read(in), values.read(in)))
+                .list();
+        return new Codec<>((out, map) -> entries.write(out, List.copyOf(map.entrySet())), in -> {
+            SortedMap<T, V> map = new TreeMap<>();
+            entries.read(in).forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+            return map;
+        });
+    }
+
+    public byte[] encode(T value) {
+        ByteWriter out = new ByteWriter();
+        write(out, value);
+        return out.finish();
+    }
+
+    public T decode(byte[] bytes) {
+        return read(new ByteReader(bytes));
+    }
+}

@@ -1,0 +1,34 @@
+package io.surety.mesh;
+
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+
+/** For work whose state can be thrown away, so that an unexpected exception in it need not halt the node. */
+public final class Defects {
+    private static final int MAX_DETAIL_CHARS = 300;
+
+    private Defects() {}
+
+    /**
+     * Reports an exception, and returns it as the error that users get. A disk's failure is thrown again, since nothing
+     * that this node stores can be trusted after one.
+     *
+     * @param work for people, such as "the groups of TASK"
+     */
+    public static SuretyException contain(Platform platform, String work, RuntimeException defect) {
+        Throwable root = defect;
+        for (Throwable cause = defect; cause != null; cause = cause.getCause()) {
+            if (cause instanceof IOException) {
+                throw defect;
+            }
+            root = cause;
+        }
+        String detail = "internal error in " + work + ": " + root;
+        SuretyException failure = new SuretyException(
+                ErrorCode.INTERNAL, detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
+        platform.reportDefect(failure.detail(), defect);
+        return failure;
+    }
+}

@@ -1,0 +1,270 @@
+package io.surety.mesh;
+
+import io.surety.api.NodeAddress;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.CheckedFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a node its cluster's {@link Identity}: from its disk, from a peer, or, once, by forming a new cluster. A node
+ * never forms one by itself, or an emptied node would found a second. Used on the main loop.
+ */
+public final class Formation {
+    private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
+    private static final String FILE = "identity";
+
+    /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int OLDEST_FORMAT_VERSION = 1;
+    private static final Codec<Identity> CODEC = Codec.json(Identity.class);
+    private static final long ASK_PERIOD_MS = 200;
+    private static final int SEEDS_A_PERIOD = 3;
+    private static final int SEED_BACK_OFF = 10;
+    private static final int MAX_SEED_GAP_PERIODS = 25;
+
+    /** A node at its old address asks its seeds only if it has not joined after this many periods. */
+    private static final int PERIODS_TO_JOIN = 25;
+
+    private static final Codec<SortedMap<String, String>> ADDRESSES = Codec.STRING.mapTo(Codec.STRING);
+
+    private final Platform platform;
+    private final Messenger messenger;
+    private final List<String> seeds;
+    private final Founding founding;
+    private final List<Consumer<Identity>> listeners = new ArrayList<>();
+    private int nextSeed;
+    private long periods;
+    private long nextSeedPeriod;
+    private byte[] encoded = {};
+    private boolean invited;
+    private boolean withheld;
+    private boolean vetted;
+    private @Nullable Identity found;
+    private boolean ofEarlierRelease;
+    private volatile @Nullable Identity identity;
+    private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
+
+    public Formation(Platform platform, Messenger messenger, List<String> seeds) {
+        this.platform = platform;
+        this.messenger = messenger;
+        this.seeds = seeds;
+        this.founding = new Founding(platform, messenger, () -> identity != null);
+        messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
+        messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
+        messenger.onInvitation(this::acceptInvitation);
+        messenger.onLeftBehind(this::leftBehind);
+    }
+
+    /** The listener hears of the first identity, and of every change to it. */
+    public void onChange(Consumer<Identity> listener) {
+        listeners.add(listener);
+    }
+
+    public void start() {
+        messenger.listen();
+        CheckedFile.Versioned stored = CheckedFile.read(platform.disk(), FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+        if (stored != null) {
+            ByteReader in = new ByteReader(stored.content());
+            String owner = in.getString();
+            if (!owner.equals(messenger.self().id())) {
+                throw new IllegalStateException("this data directory belongs to node " + owner + ", not "
+                        + messenger.self().id());
+            }
+            Identity read = CODEC.decode(in.getRaw(in.remaining()));
+            ofEarlierRelease = stored.version() == OLDEST_FORMAT_VERSION;
+            Identity last = ofEarlierRelease ? read.undated() : read;
+            found = last;
+            platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
+        }
+        // Nodes that were given one list of seeds start at different places in it.
+        nextSeed = seeds.indexOf(messenger.self().peer());
+        askAround();
+    }
+
+    /** Safe on any loop. */
+    public Identity identity() {
+        return Objects.requireNonNull(identity);
+    }
+
+    /** Whether an earlier release was the last to use this directory. */
+    public boolean isOfEarlierRelease() {
+        return ofEarlierRelease;
+    }
+
+    /** Takes a changed identity at once, and completes when it is durable. */
+    public CompletableFuture<Boolean> update(Identity told) {
+        Identity changed = told.unconfirmed().isEmpty() ? told : told.confirmedBy(messenger.addressesHeard());
+        if (!changed.equals(identity)) {
+            encoded = CODEC.encode(changed);
+            byte[] content = stored();
+            Loop loop = platform.mainLoop();
+            lastWrite = Async.then(
+                    loop,
+                    lastWrite,
+                    _ -> Async.map(loop, CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content), _ -> true));
+            loop.when(lastWrite, _ -> {});
+            announce(changed);
+        }
+        return lastWrite.copy();
+    }
+
+    /** Keeps from others an identity that is from a history that was given up. It matters until the node joins. */
+    public void setWithheld(boolean withhold) {
+        withheld = withhold;
+    }
+
+    /** Says that the other control nodes have found no fault with this directory. */
+    public void setVetted() {
+        vetted = true;
+    }
+
+    /** Whether this process started on a directory that had not heard of a node. */
+    public boolean isNewerThanDirectory(String node) {
+        return found != null
+                && found.nodes().stream().noneMatch(member -> member.id().equals(node));
+    }
+
+    public void copyTo(String folder) {
+        platform.mainLoop()
+                .when(CheckedFile.write(platform.disk(), folder + "/" + FILE, FORMAT_VERSION, stored()), _ -> {});
+    }
+
+    /** Forms a cluster, once every listed node has said that it belongs to none. */
+    public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine) {
+        Loop loop = platform.mainLoop();
+        CompletableFuture<Boolean> agreed = founding.agree(nodes, singleMachine, () -> {
+            LOG.info("forming a cluster of {} nodes", nodes.size());
+            loop.when(update(Identity.founding(platform.random().nextLong() | 1, singleMachine, nodes)), _ -> {});
+        });
+        return Async.then(loop, agreed, _ -> lastWrite.copy());
+    }
+
+    /** Asks a node of this cluster who the members and controllers are, and where, for when no controller can say. */
+    public void consult(String node) {
+        String address = messenger.addressOf(node);
+        if (address != null) {
+            ask(address);
+        }
+    }
+
+    private byte[] stored() {
+        return new ByteWriter()
+                .putString(messenger.self().id())
+                .putRaw(encoded, 0, encoded.length)
+                .toBytes();
+    }
+
+    private void askAround() {
+        Identity known = identity;
+        boolean doubting = known != null && !known.unconfirmed().isEmpty();
+        boolean lost = known == null || known.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
+        if (periods++ >= nextSeedPeriod
+                && (doubting || (lost && !messenger.generation().joined()))) {
+            askSeeds();
+            if (known != null && doubting) {
+                // A controller hears from nodes that no seed does.
+                consult(known.controllers()
+                        .get(platform.random().nextInt(known.controllers().size())));
+            }
+        }
+        invited = false;
+        platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
+    }
+
+    /** Less and less often: all the nodes that wait for {@code surety init} may have the same seeds, and will be invited. */
+    private void askSeeds() {
+        for (int asked = 0; asked < Math.min(SEEDS_A_PERIOD, seeds.size()); asked++) {
+            nextSeed = (nextSeed + 1) % seeds.size();
+            ask(seeds.get(nextSeed));
+        }
+        nextSeedPeriod = periods + Math.min(periods / SEED_BACK_OFF, MAX_SEED_GAP_PERIODS);
+    }
+
+    /** So this process is at a new address after all, and only its seeds can say whether it is to be the node or a copy. */
+    private void leftBehind(String address) {
+        LOG.warn(
+                "this node has run at {} since its directory was here, so it finds the others through --seeds",
+                address);
+        platform.mainLoop()
+                .when(update(identity().moving(messenger.self().id(), address).doubtingAll()), _ -> {});
+    }
+
+    /** One a period, since each answer lists all the members. */
+    private void acceptInvitation(String address) {
+        if (!invited) {
+            invited = true;
+            ask(address);
+        }
+    }
+
+    private void ask(String address) {
+        if (!address.equals(messenger.self().peer())) {
+            messenger.sendTo(
+                    address,
+                    "",
+                    Network.Lane.URGENT,
+                    Messenger.Kind.ASK_IDENTITY,
+                    out -> out.putString(messenger.self().peer()));
+        }
+    }
+
+    private void answer(String from, ByteReader request) {
+        if (identity != null && (!withheld || messenger.generation().joined())) {
+            messenger.sendTo(
+                    request.getString(),
+                    from,
+                    Network.Lane.URGENT,
+                    Messenger.Kind.IDENTITY,
+                    out -> ADDRESSES.write(
+                            out.putRaw(encoded, 0, encoded.length)
+                                    .putBoolean(messenger.reliesOnMemory())
+                                    .putBoolean(vetted || messenger.generation().joined()),
+                            messenger.addressesHeard()));
+        }
+    }
+
+    private void onAnswer(String from, ByteReader answer) {
+        Identity theirs = CODEC.read(answer);
+        boolean fromMemory = answer.getBoolean();
+        boolean checked = answer.getBoolean();
+        SortedMap<String, String> addresses = ADDRESSES.read(answer);
+        if (identity == null) {
+            LOG.info("learnt of this node's cluster from {}", from);
+        } else if (theirs.clusterId() != identity.clusterId()) {
+            return;
+        }
+        // A node that was added after a backup would pass on the removals and moves that a restore is to give up.
+        Identity told = checked || !isNewerThanDirectory(from) ? theirs : theirs.membersOnly();
+        Identity known = identity == null ? theirs : identity.including(told);
+        Map<String, String> trusted = new HashMap<>();
+        if (!fromMemory) {
+            theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));
+        }
+        trusted.putAll(addresses);
+        platform.mainLoop().when(update(known.confirmedBy(trusted)), _ -> {});
+        if (!messenger.generation().joined()) {
+            addresses.forEach(messenger::suggest);
+        }
+    }
+
+    private void announce(Identity current) {
+        identity = current;
+        messenger.identify(current);
+        List.copyOf(listeners).forEach(listener -> listener.accept(current));
+    }
+}

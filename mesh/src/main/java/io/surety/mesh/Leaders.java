@@ -1,0 +1,275 @@
+package io.surety.mesh;
+
+import io.surety.consensus.Group;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries requests to whichever replica leads a group, through failovers. Any loop may call. */
+public final class Leaders {
+    private static final long RETRY_DELAY_MS = 15;
+    private static final long DEPOSED_CHECK_MS = 500;
+
+    /** A group that has not answered for this long is no longer just electing a leader. */
+    private static final long DETOUR_AFTER_MS = 600;
+
+    private static final Codec<List<String>> IDS = Codec.STRING.list();
+    private static final Codec<Envelope> ENVELOPE = new Codec<>(
+            (out, envelope) -> IDS.write(
+                    out.putString(envelope.group)
+                            .putString(envelope.method)
+                            .putBoolean(envelope.mayForward)
+                            .putBytes(envelope.request),
+                    envelope.passTo),
+            in -> new Envelope(in.getString(), in.getString(), in.getBoolean(), in.getBytes(), IDS.read(in)));
+    private static final Method<Envelope, byte[]> URGENT =
+            new Method<>("leader", Network.Lane.URGENT, ENVELOPE, Codec.BYTES);
+    private static final Method<Envelope, byte[]> BULK =
+            new Method<>("leader.bulk", Network.Lane.BULK, ENVELOPE, Codec.BYTES);
+
+    private final Platform platform;
+    private final Loop loop;
+    private final Rpc rpc;
+    private final Peers peers;
+    private final Map<String, Office> offices = new ConcurrentHashMap<>();
+    private final Map<String, String> lastAnsweredBy = new ConcurrentHashMap<>();
+
+    /** By group, the node that last got a request through when this one could not. */
+    private final Map<String, String> detours = new ConcurrentHashMap<>();
+
+    /** @param passTo empty, or the replicas that the sender cannot reach, if the receiver is only to pass the request to one */
+    private record Envelope(String group, String method, boolean mayForward, byte[] request, List<String> passTo) {
+        Envelope onward(boolean forward, List<String> replicas) {
+            return new Envelope(group, method, forward, request, replicas);
+        }
+    }
+
+    /** A reply, and whether an earlier attempt with an unknown outcome may also have run, or may yet. */
+    public record Reply<A>(A value, boolean resent) {}
+
+    /** What a local replica does for callers while it leads. */
+    public static final class Office {
+        private final Group<?> group;
+        private final Loop loop;
+        private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
+
+        /** Owned by the main loop. */
+        private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+
+        private boolean sweepDue;
+
+        private Office(Group<?> group, Loop loop) {
+            this.group = group;
+            this.loop = loop;
+        }
+
+        /** The handler runs on the replica's loop. */
+        public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+            serve(method, step -> Async.call(loop, step), handler);
+        }
+
+        /** The same, but requests get to the loop through a queue, which may refuse them. */
+        public <Q, A> void serve(
+                Method<Q, A> method,
+                Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> queue,
+                Function<Q, CompletableFuture<A>> handler) {
+            handlers.put(
+                    method.name(),
+                    request -> queue.apply(() -> method.encoded(handler).apply(request)));
+        }
+    }
+
+    public Leaders(Platform platform, Rpc rpc, Peers peers) {
+        this.platform = platform;
+        this.loop = platform.mainLoop();
+        this.rpc = rpc;
+        this.peers = peers;
+        rpc.serve(URGENT, envelope -> receive(URGENT, envelope));
+        rpc.serve(BULK, envelope -> receive(BULK, envelope));
+    }
+
+    public Office open(String name, Group<?> group, Loop replicaLoop) {
+        Office office = new Office(group, replicaLoop);
+        offices.put(name, office);
+        return office;
+    }
+
+    public void close(String name) {
+        offices.remove(name);
+    }
+
+    /** A group's leader as the local replica knows it, or else the node that last answered for it. */
+    public @Nullable String known(String group) {
+        Office office = offices.get(group);
+        return office == null
+                ? lastAnsweredBy.get(group)
+                : office.group.status().leader();
+    }
+
+    /** The best guess at a group's leader, which is always a replica that seems reachable if there is one. */
+    public String guess(String group, List<String> replicas) {
+        // A local replica that is cut off from the leader knows less than the one that last passed a request on.
+        return Stream.of(known(group), lastAnsweredBy.get(group))
+                .filter(Objects::nonNull)
+                .filter(peers::reachable)
+                .findFirst()
+                .orElseGet(() -> firstReachable(replicas));
+    }
+
+    /** Tries until the request gets an answer or a refusal, or until {@code patienceMs} has passed. */
+    public <Q, A> CompletableFuture<Reply<A>> call(
+            String group, List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        return call(group, replicas, patienceMs, 0, method, request);
+    }
+
+    /** The same for a request that many nodes make at once, and so should repeat no sooner than {@code gapMs}. */
+    public <Q, A> CompletableFuture<Reply<A>> call(
+            String group, List<String> replicas, long patienceMs, long gapMs, Method<Q, A> method, Q request) {
+        Envelope envelope =
+                new Envelope(group, method.name(), true, method.request().encode(request), List.of());
+        long deadlineMs = platform.clock().monotonicMs() + patienceMs;
+        Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, Math.max(RETRY_DELAY_MS, gapMs), method);
+        delivery.attempt();
+        return delivery.result;
+    }
+
+    private String firstReachable(List<String> nodes) {
+        return nodes.stream().filter(peers::reachable).findFirst().orElse(nodes.getFirst());
+    }
+
+    private CompletableFuture<byte[]> receive(Method<Envelope, byte[]> carrier, Envelope envelope) {
+        peers.requireMajority();
+        if (!envelope.passTo.isEmpty()) {
+            return rpc.call(firstReachable(envelope.passTo), carrier, envelope.onward(true, List.of()));
+        }
+        Office office = offices.get(envelope.group);
+        if (office != null) {
+            Function<byte[], CompletableFuture<byte[]>> handler = office.handlers.get(envelope.method);
+            if (office.group.leads() && handler != null) {
+                CompletableFuture<byte[]> reply =
+                        handler.apply(envelope.request).copy();
+                office.unanswered.add(reply);
+                sweepSoon(office, envelope.group);
+                return reply;
+            }
+            // One more hop reaches a leader that the caller does not know, or cannot reach itself.
+            String leader = office.group.status().leader();
+            if (envelope.mayForward && leader != null && !leader.equals(peers.self())) {
+                return rpc.call(leader, carrier, envelope.onward(false, List.of()));
+            }
+        }
+        return Async.unavailable(envelope.group + " has no leader just now");
+    }
+
+    /** A replica whose loop is stuck on its disk loses the lead, but cannot itself tell those who are waiting. */
+    private void sweepSoon(Office office, String group) {
+        if (office.sweepDue || office.unanswered.isEmpty()) {
+            return;
+        }
+        office.sweepDue = true;
+        loop.schedule(DEPOSED_CHECK_MS, () -> {
+            office.sweepDue = false;
+            office.unanswered.removeIf(CompletableFuture::isDone);
+            if (!office.group.leads()) {
+                List.copyOf(office.unanswered)
+                        .forEach(reply -> reply.completeExceptionally(
+                                SuretyException.unavailable(peers.self() + " no longer leads " + group)));
+            }
+            sweepSoon(office, group);
+        });
+    }
+
+    private final class Delivery<A> {
+        private final Envelope envelope;
+        private final List<String> replicas;
+        private final long deadlineMs;
+        private final long gapMs;
+        private final Method<?, A> method;
+        private final CompletableFuture<Reply<A>> result = new CompletableFuture<>();
+        private final long startMs = platform.clock().monotonicMs();
+        private int failures;
+
+        Delivery(Envelope envelope, List<String> replicas, long deadlineMs, long gapMs, Method<?, A> method) {
+            this.envelope = envelope;
+            this.replicas = replicas;
+            this.deadlineMs = deadlineMs;
+            this.gapMs = gapMs;
+            this.method = method;
+        }
+
+        void attempt() {
+            List<String> silent =
+                    replicas.stream().filter(node -> !peers.reachable(node)).toList();
+            String detour = detour(silent);
+            if (detour != null) {
+                send(detour, envelope.onward(true, silent), detours);
+                return;
+            }
+            // Every other retry goes round the replicas, in case this node's idea of the leader is stale.
+            String node = failures % 2 == 0 || failures == 1
+                    ? guess(envelope.group, replicas)
+                    : replicas.get(failures / 2 % replicas.size());
+            send(node, envelope, lastAnsweredBy);
+        }
+
+        /** A node outside the group to send through, if cut links may be what keeps this one from the leader. */
+        private @Nullable String detour(List<String> silent) {
+            if (silent.isEmpty()) {
+                detours.remove(envelope.group);
+                return null;
+            }
+            if (failures == 0) {
+                return detours.get(envelope.group);
+            }
+            boolean stuck =
+                    2 * silent.size() > replicas.size() || platform.clock().monotonicMs() - startMs > DETOUR_AFTER_MS;
+            // The other attempts find a new leader, and have the silent replicas watched.
+            if (!stuck || failures % 3 != 1) {
+                return null;
+            }
+            List<String> others = peers.nearby().stream()
+                    .filter(node -> !replicas.contains(node))
+                    .toList();
+            return others.isEmpty() ? null : others.get(failures / 3 % others.size());
+        }
+
+        private void send(String node, Envelope sent, Map<String, String> answeredBy) {
+            Async.when(
+                    loop,
+                    rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, sent),
+                    reply -> {
+                        answeredBy.put(envelope.group, node);
+                        result.complete(new Reply<>(method.reply().decode(reply), failures > 0));
+                    },
+                    this::retry);
+        }
+
+        private void retry(SuretyException failure) {
+            failures++;
+            lastAnsweredBy.remove(envelope.group);
+            detours.remove(envelope.group);
+            if (failure.code() == ErrorCode.UNAVAILABLE
+                    && platform.clock().monotonicMs() < deadlineMs
+                    && !peers.cutOff()) {
+                loop.schedule(gapMs, this::attempt);
+            } else if (failure.code() == ErrorCode.OVERLOADED && failures > 1) {
+                // Callers take overload to mean that no attempt can still run.
+                result.completeExceptionally(SuretyException.unavailable(failure.detail()));
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }
+    }
+}
