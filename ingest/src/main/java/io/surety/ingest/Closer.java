@@ -61,7 +61,8 @@ final class Closer {
             checkIn(RETRY_MS);
             return;
         }
-        long due = machine.closableThrough(clockMs);
+        long sealed = context.wallClock() ? Long.MIN_VALUE : context.sealedThrough();
+        long due = Math.max(machine.closableThrough(clockMs), sealed);
         // Under a wall clock the floor travels with the next close.
         long floor = context.wallClock() ? Long.MIN_VALUE : machine.safeFloor(context.floor());
         if (termsHaveSettled()

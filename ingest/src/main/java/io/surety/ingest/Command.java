@@ -25,6 +25,7 @@ sealed interface Command {
             case Answer.TAG -> new Answer(Sequel.Question.read(in));
             case Foresee.TAG -> new Foresee(in.getLong(), Sequel.read(in));
             case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
+            case Close.TAG -> new Close(in.getSigned());
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -58,6 +59,19 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             stamp.write(out.putByte(TAG)).putLong(arrivalMs).putBytes(batch).putVarint(searchedSpills);
+        }
+    }
+
+    /**
+     * From here on the slides up to this one take no readings, and they close as fast as they can. Under a wall clock it
+     * stops at the last that is due, since its entry may bring a longer lateness.
+     */
+    record Close(long through) implements Command {
+        static final int TAG = 12;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(through);
         }
     }
 

@@ -95,6 +95,12 @@ final class Cutoffs {
         }
     }
 
+    /** See {@link Command.Close}. */
+    void closeThrough(long slide, long clockMs) {
+        lateThrough = Math.max(lateThrough, wallClock ? Math.min(slide, timetable.dueThrough(clockMs)) : slide);
+        newestLate = Math.max(newestLate, lateThrough);
+    }
+
     /** Whether a slide takes no more readings, though it may wait for earlier ones to close. */
     boolean isLate(long slide, long clockMs) {
         return slide <= lateThrough || (slide <= newestLate && timetable.dueAtMs(slide) <= clockMs);

@@ -11,7 +11,7 @@ import java.util.function.Function;
 /** The parts that this module's binary formats share. */
 final class Formats {
     /** Of entries and snapshots. */
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
     static final int SETTLED_TERMS = 5;

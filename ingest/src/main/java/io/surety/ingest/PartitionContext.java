@@ -12,6 +12,11 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
+    /** The slides up to this one are to close, whatever a manual clock says. {@link Partition#sync} is called when it has grown. */
+    default long sealedThrough() {
+        return Long.MIN_VALUE;
+    }
+
     /** In slide order. Terms are added or settled, and forgotten once long past. Tentative ones may come after their first slide has taken readings. */
     List<Terms> terms();
 

@@ -150,6 +150,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return holds.questionForHeirs();
     }
 
+    /** The newest slide that takes no more readings, whether or not it has closed yet. */
+    long lateThrough() {
+        return cutoffs.lateThrough();
+    }
+
     Timing timing() {
         return cutoffs.timing();
     }
@@ -370,6 +375,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             case Command.Lend lend -> {
                 return allowances.lend(lend, judge::hasRoom);
             }
+            case Command.Close(long through) -> cutoffs.closeThrough(through, endMs);
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
             case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
             case Command.Fence(long atLeast) -> {

@@ -135,6 +135,10 @@ final class Proposer {
         if (preamble != null) {
             waiting.addFirst(new Pending(preamble, 0, _ -> {}, _ -> {}));
         }
+        if (context.sealedThrough() > machine.lateThrough()) {
+            // Like the clock, a seal must not overtake batches that arrived earlier.
+            waiting.add(new Pending(new Command.Close(context.sealedThrough()), 0, _ -> {}, _ -> {}));
+        }
         if (queuedBatches > 0) {
             crowded = queuedBatches > 1;
             lastBatchesMs = clock.monotonicMs();
