@@ -197,6 +197,7 @@ public final class ControlReplica {
                 fenced -> controller()
                         .edit(draft -> Partitioning.recordFence(
                                 draft, fenced.streamId(), fenced.partition(), fenced.slide())));
+        ControlSnapshot.serve(office, this);
         office.serve(ControlCalls.HISTORY, _ -> {
             History history = machine.history();
             return Async.call(

@@ -80,6 +80,7 @@ record MapPatch(
                 map.pushedBack(),
                 map.history(),
                 map.eras(),
-                decisions);
+                decisions,
+                map.backups());
     }
 }

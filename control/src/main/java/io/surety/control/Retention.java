@@ -1,5 +1,6 @@
 package io.surety.control;
 
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
@@ -27,6 +28,7 @@ final class Retention {
     private Retention() {}
 
     static void advance(Draft draft, Survey survey, ControlMachine machine, Recorder recorder) {
+        Backups.releaseAbandoned(draft);
         ClusterMap map = draft.map();
         for (StreamEntry stream : map.startedStreams()) {
             long blocksFloor = stream.timetable().forgottenThrough(draft.clockMs(stream));

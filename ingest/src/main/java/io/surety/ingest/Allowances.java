@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -95,6 +96,13 @@ final class Allowances {
         long share = share(slide);
         Account account = view(slide);
         return share == UNLIMITED ? UNLIMITED : share + account.received.sum() - account.given.sum();
+    }
+
+    /** By slide, what it has received less what it has given. */
+    SortedMap<Long, Long> netLoans() {
+        SortedMap<Long, Long> net = new TreeMap<>();
+        accounts.forEach((slide, account) -> net.put(slide, account.received.sum() - account.given.sum()));
+        return net;
     }
 
     long givenTo(long slide, int partition) {

@@ -84,7 +84,9 @@ final class SpillKeeper {
         }
         Spills.Range needed = spills.needed();
         if (needed.through() > 0) {
-            place.log().dropThrough(machine.spillsUnnamedThrough());
+            if (!place.isPinned()) {
+                place.log().dropThrough(machine.spillsUnnamedThrough());
+            }
             place.log().scrub(SCRUB_BYTES);
         }
         if (!repairing && waitingFor() != null) {

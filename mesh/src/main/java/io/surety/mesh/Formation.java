@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,10 +147,15 @@ public final class Formation {
 
     /** Forms a cluster, once every listed node has said that it belongs to none. */
     public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine) {
+        return form(nodes, singleMachine, () -> platform.random().nextLong() | 1);
+    }
+
+    /** The same, with an id that is random and odd. */
+    public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine, LongSupplier clusterId) {
         Loop loop = platform.mainLoop();
         CompletableFuture<Boolean> agreed = founding.agree(nodes, singleMachine, () -> {
             LOG.info("forming a cluster of {} nodes", nodes.size());
-            loop.when(update(Identity.founding(platform.random().nextLong() | 1, singleMachine, nodes)), _ -> {});
+            loop.when(update(Identity.founding(clusterId.getAsLong(), singleMachine, nodes)), _ -> {});
         });
         return Async.then(loop, agreed, _ -> lastWrite.copy());
     }

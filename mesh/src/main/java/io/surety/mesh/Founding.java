@@ -85,17 +85,9 @@ final class Founding {
     }
 
     private void check(List<NodeAddress> nodes, boolean singleMachine) {
-        if (nodes.size() < Identity.REPLICAS
-                || nodes.stream().map(NodeAddress::id).distinct().count() < nodes.size()) {
-            throw new SuretyException(ErrorCode.BAD_REQUEST, "a cluster needs 3 or more nodes, each with its own id");
-        }
+        Founders.requireFit(nodes, singleMachine);
         if (!nodes.contains(messenger.self())) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the list must include this node, " + messenger.self());
-        }
-        if (!singleMachine && nodes.stream().map(NodeAddress::host).distinct().count() < nodes.size()) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST,
-                    "two nodes share a host, so their copies would not be on two machines; give each node its own, or form the cluster as single-machine");
         }
     }
 

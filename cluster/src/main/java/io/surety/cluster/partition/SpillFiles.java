@@ -62,6 +62,11 @@ public final class SpillFiles implements SpillPlace {
         return Async.within(loop, PATIENCE_MS, "the spills of " + blocks.id(), answer.thenApply(Answer::value));
     }
 
+    @Override
+    public boolean isPinned() {
+        return !services.control().map().backups().pins().isEmpty();
+    }
+
     void close() {
         if (log != null) {
             log.close();

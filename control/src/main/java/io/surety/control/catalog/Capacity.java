@@ -90,6 +90,16 @@ final class Capacity {
                 });
     }
 
+    /** Comes before a restore, whose nodes hold nothing yet. */
+    static void requireRoomForAll(Draft draft) {
+        List<NodeAddress> nodes = Placer.nodesFor(draft);
+        excess(new Share(0, 0, 0), shareOf(draft.map(), draft.map().manifest(), nodes), draft.leastSize(nodes))
+                .ifPresent(excess -> {
+                    throw new SuretyException(
+                            ErrorCode.CONFLICT, "a node would hold " + excess + "; restore onto more nodes");
+                });
+    }
+
     private static Optional<String> excess(Share had, Share share, NodeSize least) {
         if (share.partitions > Math.max(had.partitions, MAX_PARTITIONS_A_NODE)) {
             return Optional.of(share.partitions + " partitions, and the limit is " + MAX_PARTITIONS_A_NODE);

@@ -48,7 +48,8 @@ public record ClusterMap(
         SortedMap<Long, String> pushedBack,
         CatalogHistory history,
         List<Era> eras,
-        List<ClusterStatus.Decision> decisions) {
+        List<ClusterStatus.Decision> decisions,
+        Backups backups) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
     private static final Pattern NAME_WITH_ID = Pattern.compile("[a-z]+-(\\d{1,18})-\\d+");
 
@@ -59,6 +60,7 @@ public record ClusterMap(
         joins = Objects.requireNonNullElse(joins, List.of());
         eras = Objects.requireNonNullElse(eras, List.of());
         pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
+        backups = Objects.requireNonNullElse(backups, Backups.NONE);
     }
 
     public Optional<StreamEntry> stream(String name) {

@@ -70,7 +70,8 @@ public record ControlState(
                 new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),
                 List.of(),
-                List.of());
+                List.of(),
+                Backups.NONE);
         return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
 

@@ -43,6 +43,7 @@ public final class Draft {
     private List<String> unreachable = List.of();
     private Map<String, NodeSize> sizes = Map.of();
     private Overload overload;
+    private Backups backups;
     private Placement control;
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
@@ -66,6 +67,7 @@ public final class Draft {
         draining = new ArrayList<>(map.draining());
         eras = new ArrayList<>(map.eras());
         overload = map.overload();
+        backups = map.backups();
         control = map.control();
         history = map.history();
         kept = map.kept();
@@ -159,6 +161,15 @@ public final class Draft {
 
     public void put(KeptEntry entry) {
         kept = entry;
+    }
+
+    void put(Backups changed) {
+        backups = changed;
+    }
+
+    /** For a cluster that takes over another's streams and tasks. */
+    void skipIdsThrough(long id) {
+        lastId = Math.max(lastId, id);
     }
 
     public void placeControl(Placement placement) {
@@ -256,9 +267,12 @@ public final class Draft {
         return Objects.requireNonNull(marks.get(feed.family()), feed::family);
     }
 
-    /** Creates a family's mark, or moves it forward. */
+    /** Creates a family's mark, or moves it forward as far as backups allow. */
     public void advanceMark(FeedId feed, long floor, long safe) {
-        marks.merge(feed.family(), new Mark(floor, safe), (old, _) -> old.advance(floor, safe));
+        marks.merge(
+                feed.family(),
+                new Mark(floor, safe),
+                (old, _) -> old.advance(Math.min(floor, backups.highestFloor(feed.family())), safe));
     }
 
     public void record(String action, String cause) {
@@ -294,6 +308,7 @@ public final class Draft {
                 new TreeMap<>(pushedBack),
                 history,
                 List.copyOf(eras),
-                List.copyOf(decisions));
+                List.copyOf(decisions),
+                backups);
     }
 }

@@ -52,6 +52,7 @@ public final class UserEdits {
 
     /** It leaves no receipt: a clock never goes back, so a second copy has nothing to do. */
     public static void advanceClock(Draft draft, String name, long nowMs, Request request) {
+        Backups.requireClocksMayMove(draft);
         CatalogEdits.advanceClock(draft, streamOf(draft, name, request), nowMs);
     }
 

@@ -1,0 +1,78 @@
+package io.surety.control;
+
+import io.surety.control.catalog.Backups;
+import io.surety.control.catalog.ControlState;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Leaders;
+import io.surety.mesh.Method;
+import io.surety.platform.Network;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The control group's whole state, as a backup holds it.
+ *
+ * @param bytes as its machine wrote them
+ * @param decided by the name of each feed of globals or results, its last slide
+ */
+public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
+    private static final Codec<SortedMap<String, Long>> DECIDED = Codec.STRING.mapTo(Codec.LONG);
+
+    public static final Codec<ControlSnapshot> CODEC = new Codec<>(
+            (out, snapshot) -> DECIDED.write(out.putBytes(snapshot.bytes), snapshot.decided),
+            in -> new ControlSnapshot(in.getBytes(), DECIDED.read(in)));
+
+    // What a backup asks of the controller. The first three take its id, and reply with a version.
+    public static final Method<Long, Long> PIN = edit("backup.pin");
+    public static final Method<Long, Long> RENEW = edit("backup.renew");
+    public static final Method<Long, Long> RELEASE = edit("backup.release");
+    public static final Method<Boolean, ControlSnapshot> TAKE =
+            new Method<>("backup.control", Network.Lane.BULK, Codec.BOOLEAN, CODEC);
+
+    static void serve(Leaders.Office office, ControlReplica replica) {
+        office.serve(PIN, id -> replica.edit(draft -> Backups.pin(draft, id)));
+        office.serve(RENEW, id -> replica.edit(draft -> Backups.renew(draft, id)));
+        office.serve(RELEASE, id -> replica.edit(draft -> Backups.release(draft, id)));
+        office.serve(TAKE, _ -> of(replica.machine()));
+    }
+
+    public ControlState state() {
+        ControlState.Update whole = readState(new ByteReader(bytes));
+        return new ControlState(
+                whole.version(), Objects.requireNonNull(whole.map()), whole.clocks(), whole.marks(), whole.settled());
+    }
+
+    /** A snapshot with the same decisions and record, and another state that has the same tasks. */
+    public byte[] with(ControlState state) {
+        ByteReader in = new ByteReader(bytes);
+        var _ = readState(in);
+        ByteWriter out = new ByteWriter().putByte(bytes[0]);
+        ControlMachine.UPDATE_CODEC.write(out, state.since(-1));
+        return out.putRaw(bytes, bytes.length - in.remaining(), in.remaining()).toBytes();
+    }
+
+    public long decidedThrough(FeedId feed) {
+        return Objects.requireNonNull(decided.get(feed.toString()), feed::toString);
+    }
+
+    /** It follows the format's version. */
+    private static ControlState.Update readState(ByteReader snapshot) {
+        var _ = snapshot.getByte();
+        return ControlMachine.UPDATE_CODEC.read(snapshot);
+    }
+
+    private static CompletableFuture<ControlSnapshot> of(ControlMachine machine) {
+        SortedMap<String, Long> decided = new TreeMap<>();
+        machine.feeds().forEach(feed -> decided.put(feed.id().toString(), machine.decidedThrough(feed.id())));
+        return machine.snapshot().thenApply(bytes -> new ControlSnapshot(bytes, decided));
+    }
+
+    private static Method<Long, Long> edit(String name) {
+        return new Method<>(name, Network.Lane.URGENT, Codec.LONG, Codec.LONG);
+    }
+}

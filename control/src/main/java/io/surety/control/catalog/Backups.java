@@ -1,0 +1,128 @@
+package io.surety.control.catalog;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.plan.QueryPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The backups that are being taken of a cluster, and the time that restores have given up before it.
+ *
+ * @param gaps oldest first. They are fixed when the cluster is formed.
+ */
+public record Backups(List<Pin> pins, List<Gap> gaps) {
+    public static final Backups NONE = new Backups(List.of(), List.of());
+
+    /** A pin that is not renewed for this long has been abandoned. */
+    public static final long PIN_LASTS_MS = 60_000;
+
+    private static final int MOST_PINS = 8;
+
+    /** How long manual clocks wait for a new backup's first renewal, which says that it has its snapshots. */
+    private static final long CLOCKS_WAIT_MS = 3_000;
+
+    /**
+     * Keeps the history that a backup has yet to copy.
+     *
+     * @param floors by feed family
+     */
+    public record Pin(long id, long sinceMs, boolean renewed, SortedMap<String, Long> floors) {
+        /** Cluster time may have been set back. */
+        private boolean isOlderThan(long ageMs, Draft draft) {
+            return Math.abs(draft.clusterTimeMs() - sinceMs) > ageMs;
+        }
+    }
+
+    /**
+     * The time [from, to), in epoch seconds, of which a restore has given up a stream's readings.
+     *
+     * @param decided by task id, the last result that was decided before the backup. Those keep their labels.
+     */
+    public record Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
+        public boolean touches(TaskEntry task, long windowEnd) {
+            return task.streamId() == streamId
+                    && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
+                    && windowEnd - longestWindowSeconds(task.plan()) < to;
+        }
+
+        private static long longestWindowSeconds(QueryPlan plan) {
+            return GlobalWindow.allOf(plan).stream()
+                    .mapToLong(GlobalWindow::seconds)
+                    .reduce(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), Math::max);
+        }
+    }
+
+    /** Holds every floor where it is. */
+    public static void pin(Draft draft, long id) {
+        List<Pin> pins = draft.map().backups().pins;
+        if (pins.stream().anyMatch(pin -> pin.id == id)) {
+            return;
+        }
+        if (pins.size() >= MOST_PINS) {
+            throw new SuretyException(ErrorCode.OVERLOADED, MOST_PINS + " other backups are under way");
+        }
+        SortedMap<String, Long> floors = new TreeMap<>();
+        draft.state().marks().forEach((family, mark) -> floors.put(family, mark.floor()));
+        put(draft, new Pin(id, draft.clusterTimeMs(), false, floors));
+    }
+
+    public static void renew(Draft draft, long id) {
+        Pin held = draft.map()
+                .backups()
+                .pin(id)
+                .orElseThrow(() -> new SuretyException(
+                        ErrorCode.GONE, "the cluster heard nothing of this backup for a minute, and gave it up"));
+        put(draft, new Pin(id, draft.clusterTimeMs(), true, held.floors));
+    }
+
+    public static void release(Draft draft, long id) {
+        replacePins(draft, pin -> pin.id == id, List.of());
+    }
+
+    public static void releaseAbandoned(Draft draft) {
+        replacePins(draft, pin -> pin.isOlderThan(PIN_LASTS_MS, draft), List.of());
+    }
+
+    /** Under a replay, partitions would otherwise never all be captured at one time of the clock. */
+    static void requireClocksMayMove(Draft draft) {
+        if (draft.map().backups().pins.stream()
+                .anyMatch(pin -> !pin.renewed && !pin.isOlderThan(CLOCKS_WAIT_MS, draft))) {
+            throw SuretyException.unavailable("a backup is taking its snapshots");
+        }
+    }
+
+    public Optional<Pin> pin(long id) {
+        return pins.stream().filter(pin -> pin.id == id).findFirst();
+    }
+
+    /** The last slide of a stream that a restore has given up, or Long.MIN_VALUE. */
+    public long givenUpThrough(long streamId) {
+        return gaps.stream()
+                .filter(gap -> gap.streamId == streamId)
+                .mapToLong(Gap::to)
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    long highestFloor(String family) {
+        return pins.stream()
+                .mapToLong(pin -> pin.floors.getOrDefault(family, Long.MAX_VALUE))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private static void put(Draft draft, Pin newer) {
+        replacePins(draft, pin -> pin.id == newer.id, List.of(newer));
+    }
+
+    private static void replacePins(Draft draft, Predicate<Pin> gone, List<Pin> added) {
+        Backups before = draft.map().backups();
+        draft.put(new Backups(
+                Stream.concat(before.pins.stream().filter(gone.negate()), added.stream())
+                        .toList(),
+                before.gaps));
+    }
+}

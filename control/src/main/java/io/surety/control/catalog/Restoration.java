@@ -1,0 +1,56 @@
+package io.surety.control.catalog;
+
+import io.surety.mesh.Identity;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The first control state of a cluster that is formed from a backup. */
+public final class Restoration {
+    private Restoration() {}
+
+    /**
+     * Keeps the streams, tasks, clocks and marks, and places every part afresh. All that concerns the old nodes is left
+     * behind. Refuses nodes that cannot hold so many parts.
+     *
+     * @param gaps those that this restore makes
+     */
+    public static ControlState of(
+            ControlState saved, Identity cluster, Map<String, NodeSize> sizes, List<Backups.Gap> gaps, long nowMs) {
+        ClusterMap empty = ControlState.founding(cluster).map();
+        Draft draft = new Draft(
+                new ControlState(saved.version(), empty, saved.clocks(), saved.marks(), saved.settled()), nowMs);
+        ClusterMap old = saved.map();
+        draft.skipIdsThrough(old.lastId());
+        old.streams().forEach(draft::put);
+        old.tasks().forEach(draft::put);
+        if (old.kept() != null) {
+            draft.put(old.kept());
+        }
+        draft.put(new Backups(
+                List.of(),
+                Stream.concat(old.backups().gaps().stream(), gaps.stream()).toList()));
+        draft.setSizes(sizes);
+        Capacity.requireRoomForAll(draft);
+        placeAfresh(draft);
+        draft.record("restored a backup", "requested");
+        return draft.state();
+    }
+
+    private static void placeAfresh(Draft draft) {
+        Map<Part.Kind, Iterator<Placement>> places = new EnumMap<>(Part.Kind.class);
+        Part.allOf(draft.map()).stream()
+                .collect(Collectors.groupingBy(Part::kind))
+                .forEach((kind, parts) ->
+                        places.put(kind, Placer.spread(draft, parts.size()).iterator()));
+        Part.placeAll(
+                draft,
+                part -> part.name().equals(Part.CONTROL)
+                        ? part.placement()
+                        : Objects.requireNonNull(places.get(part.kind())).next());
+    }
+}
