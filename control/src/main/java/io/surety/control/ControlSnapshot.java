@@ -32,7 +32,7 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
     public static final Method<Long, Long> RENEW = edit("backup.renew");
     public static final Method<Long, Long> RELEASE = edit("backup.release");
     public static final Method<Boolean, ControlSnapshot> TAKE =
-            new Method<>("backup.control", Network.Lane.BULK, Codec.BOOLEAN, CODEC);
+            new Method<>("backup.control", Network.Lane.URGENT, Codec.BOOLEAN, CODEC);
 
     static void serve(Leaders.Office office, ControlReplica replica) {
         office.serve(PIN, id -> replica.edit(draft -> Backups.pin(draft, id)));

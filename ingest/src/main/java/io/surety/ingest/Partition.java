@@ -113,6 +113,18 @@ public final class Partition {
         return commit(new Command.Sync()).thenApply(Long.class::cast);
     }
 
+    /** After a {@link #sync}, it has every reading that was acknowledged before that. */
+    public PartitionImage image() {
+        if (stopped) {
+            throw unavailable("has stopped on this node");
+        }
+        return new PartitionImage(
+                machine.state(),
+                closedThrough(),
+                machine.spills().needed(),
+                machine.allowances().netLoans().tailMap(closedThrough() + 1));
+    }
+
     /** Answers another partition's {@link PartitionContext#borrow}. */
     public CompletableFuture<byte[]> lend(byte[] request) {
         return withClock((reply, _) -> {

@@ -12,6 +12,11 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
+    /** A restore has given up the slides up to this one, so none of them is held, and no key owes what it did before. */
+    default long givenUpThrough() {
+        return Long.MIN_VALUE;
+    }
+
     /** The slides up to this one are to close, whatever a manual clock says. {@link Partition#sync} is called when it has grown. */
     default long sealedThrough() {
         return Long.MIN_VALUE;

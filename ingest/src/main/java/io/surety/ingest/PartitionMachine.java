@@ -242,6 +242,14 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return new CompletableFuture<>();
         }
+        byte[] snapshot = state();
+        unnamedByLastTwo = unnamedByLast;
+        unnamedByLast = spills.needed().after();
+        return log.get().force().thenCombine(spills.force(), (_, _) -> snapshot);
+    }
+
+    /** The bytes of a snapshot that is not to be stored here. */
+    byte[] state() {
         ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.packedBytes() + spills.heapBytes()))
                 .putByte(Formats.VERSION)
                 .putVarint(neededBytes())
@@ -254,10 +262,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         loans.write(out);
         store.write(out);
         spills.write(out);
-        unnamedByLastTwo = unnamedByLast;
-        unnamedByLast = spills.needed().after();
-        byte[] snapshot = out.toBytes();
-        return log.get().force().thenCombine(spills.force(), (_, _) -> snapshot);
+        return out.toBytes();
     }
 
     @Override

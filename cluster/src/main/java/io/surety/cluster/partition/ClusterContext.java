@@ -105,6 +105,11 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public long givenUpThrough() {
+        return state.map().backups().givenUpThrough(stream.id());
+    }
+
+    @Override
     public boolean wallClock() {
         return stream.definition().wallClock();
     }

@@ -1,0 +1,13 @@
+package io.surety.ingest;
+
+import io.surety.storage.block.Spills;
+import java.util.SortedMap;
+
+/**
+ * A partition at one moment, for a backup.
+ *
+ * @param snapshot it stands on the blocks up to {@code closedThrough}, and on the spills
+ * @param netLoans by open slide, how much of max_rate it has received, less what it has given
+ */
+public record PartitionImage(
+        byte[] snapshot, long closedThrough, Spills.Range spills, SortedMap<Long, Long> netLoans) {}
