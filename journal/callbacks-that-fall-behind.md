@@ -9,6 +9,17 @@
 **Tried, and undone.** In c6f18658 a send waited while such batches took over `maxPendingBytes` and the callback thread was runnable. The heap fell to 29 MiB.
 But a thread that is blocked on a socket counts as runnable, and an independent test hung a gateway for good: its callback wrote verdicts to a peer that was still sending. The released client runs that program, and the hang is the worse bug.
 
-**Still open.** Any bound deadlocks some program whose callbacks wait for its sender, and the client cannot tell what a callback waits for. Waiting only while callbacks keep completing would mend the case above, and was not built.
+**What cannot be had.** A strict bound deadlocks some program whose callbacks wait for its sender, and the client cannot tell what a callback waits for. One that spins until a send returns looks the same as one that spins for a minute.
 
-**Test.** `OutboxTest.aSendWaitsForCallbacksThatAreFarBehind` is expected to fail. Two others there guard against the deadlocks.
+**Fix.** A batch counts until its callbacks have run, for as long as they keep completing. Once one has run for a second, all that is queued behind it is written off.
+
+| detail | why |
+| --- | --- |
+| Progress is counted by send, not by batch | A batch has up to 16,000 callbacks, so those of 0.1 ms would have looked stuck. |
+| It is counted for the client, not for each writer | Writers share the thread, so one's callbacks would have looked like a stall to another. |
+| The backlog is written off for good | The first design only let sends pass while callbacks stood still. If they need a lock that the sender holds while it sends, each send then waits a second, lets a few through, and waits again: nearly the old hang. Now a stall buys a whole `maxPendingBytes`. |
+| A callback that sends does not wait a second | There the client does know what it waits for. |
+
+**Cost.** A program whose callbacks wait for its sender loses a second for each `maxPendingBytes` that they fall behind. Callbacks of over a second each still have no bound.
+
+**Tests.** In `OutboxTest`, from `aSendWaitsForCallbacksThatAreFarBehind` on. That one used to demand a wait of 30 s for a single spinning callback, which is the deadlock above. It now has 300 slow ones.

@@ -11,8 +11,20 @@
 The first fix let it in at once. An independent test then ran two bulk senders beside one of single rows, which found the limit always passed: 15,763 of its 20,000 rows were `late`.
 The second let any send in after a second, and the next test did the same with twelve senders. Sends of up to half the limit now go by the old rule alone, which `aSendOfUnderHalfTheBoundNeverGoesPastIt` holds.
 
-**Not done.** Serving sends in order would stop every thread behind a large send for as long as one partition is down.
-
 **Cost.** The heap may hold the limit and one send, as the docs say. It used to hold about the larger of the two.
 
 **Test.** `OutboxTest.aSendLargerThanTheBoundDoesNotWaitForAFewReadings`, and `aSendThatDoesNotFitLeavesTheRoomToSmallOnesForASecond`, which failed on the first fix.
+
+## Half of the room never came free
+
+**How it showed.** Four threads sent 2,000 rows at a time, flat out, and kept the room full. A fifth's send of 300,000 waited past the lateness.
+
+| option | outcome |
+| --- | --- |
+| Strict order | On paper, a thread of single rows gets one row in for each round of the bulk senders, which is the failure above again. |
+| Order by size and arrival, as routers do | On paper, a thread has only one send waiting, so it loses its place between two of them. |
+| **The oldest send may be overtaken by as many bytes as it needs** | Chosen. Small sends and large ones then share the room by bytes. |
+
+**Cost.** While a partition that is down holds over half of the room, a large send stops the other threads too, once they have overtaken it by that much.
+
+**Test.** `OutboxTest.smallSendsOvertakeALargeOneByNoMoreThanItsOwnSize`.

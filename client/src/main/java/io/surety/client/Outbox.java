@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
@@ -32,12 +31,11 @@ final class Outbox {
             "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
     private static final String FORGOTTEN =
             "a reading is older than the stream remembers, so it is unknown whether an unanswered attempt saved it";
-    private static final long YIELD_MS = 1_000;
 
     private final StreamSchema schema;
-    private final Executor callbacks;
+    private final Callbacks callbacks;
     private final int maxBatchRows;
-    private final long maxPendingBytes;
+    private final SendRoom room;
     /** By partition number. */
     private final Map<Integer, ArrayDeque<MergedBatch>> unsent = new HashMap<>();
 
@@ -48,14 +46,13 @@ final class Outbox {
     private Routing routing;
     private List<StreamRoute.Target> targets;
     private List<ArrayDeque<MergedBatch>> byRange;
-    private long pendingBytes;
     private boolean closed;
 
-    Outbox(StreamRoute route, ClientOptions options, Executor callbacks) {
+    Outbox(StreamRoute route, ClientOptions options, Callbacks callbacks) {
         this.schema = route.schema();
         this.callbacks = callbacks;
         this.maxBatchRows = Frame.maxRows(schema);
-        this.maxPendingBytes = options.maxPendingBytes();
+        this.room = new SendRoom(options.maxPendingBytes(), callbacks);
         this.routing = route.routing();
         this.targets = route.partitions();
         this.byRange = queuesOf(route);
@@ -105,14 +102,14 @@ final class Outbox {
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
                         last != null && last.endsWith(send));
-                pendingBytes += last.heapBytes();
+                room.take(last.heapBytes());
                 queue.add(last);
                 unanswered.add(last);
                 stirred.add(targets.get(range).number());
             }
             long heldBytes = last.heapBytes();
             last.add(send, batch, row);
-            pendingBytes += last.heapBytes() - heldBytes;
+            room.take(last.heapBytes() - heldBytes);
             if (last.size() == maxBatchRows) {
                 last.seal();
             }
@@ -141,7 +138,7 @@ final class Outbox {
         byte[] encoded = batch.readings.encode();
         synchronized (this) {
             batch.addHeapBytes(encoded.length);
-            pendingBytes += encoded.length;
+            room.take(encoded.length);
         }
         return encoded;
     }
@@ -178,14 +175,13 @@ final class Outbox {
     }
 
     synchronized boolean finished() {
-        return closed && pendingBytes == 0;
+        return closed && room.allAnswered();
     }
 
-    // Room is freed before the callbacks run, since one of them may be waiting for room to send.
     private synchronized void finish(MergedBatch batch, Runnable answer) {
-        pendingBytes -= batch.heapBytes();
+        room.answered(batch.heapBytes());
         notifyAll();
-        callbacks.execute(() -> {
+        callbacks.run(batch, () -> {
             try {
                 answer.run();
             } catch (RuntimeException | Error e) {
@@ -198,23 +194,23 @@ final class Outbox {
 
     private synchronized void forget(MergedBatch batch) {
         unanswered.remove(batch);
+        room.calledBack(batch.heapBytes());
+        notifyAll();
     }
 
-    /** A send that does not fit leaves the room to smaller ones. Those may never stop, so after a while half of it will do. */
     private void awaitRoom(long bytes) {
-        long startedNs = System.nanoTime();
-        boolean yielding = true;
+        SendRoom.Turn turn = room.join(bytes);
         try {
-            while (!closed
-                    && pendingBytes > 0
-                    && (yielding ? bytes : Math.min(bytes, Math.ceilDiv(maxPendingBytes, 2)))
-                            > maxPendingBytes - pendingBytes) {
-                wait(yielding ? YIELD_MS : 0);
-                yielding = (System.nanoTime() - startedNs) / 1_000_000 < YIELD_MS;
+            while (!closed && !turn.tryEnter()) {
+                wait(turn.patienceMs());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw SuretyException.unavailable("interrupted while waiting for room; the batch was not sent");
+        } finally {
+            if (turn.leave()) {
+                notifyAll();
+            }
         }
         if (closed) {
             throw new IllegalStateException("the writer is closed");

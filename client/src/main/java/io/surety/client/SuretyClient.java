@@ -28,7 +28,8 @@ public final class SuretyClient implements AutoCloseable {
     // One loop owns all routing state. Callers' futures complete on another thread, so they cannot hold it up.
     private final ScheduledThreadPoolExecutor loop =
             new ScheduledThreadPoolExecutor(1, daemon("surety-client"), new ThreadPoolExecutor.DiscardPolicy());
-    private final ExecutorService callbacks = Executors.newSingleThreadExecutor(daemon("surety-client-verdicts"));
+    private final ExecutorService callbackThread = Executors.newSingleThreadExecutor(daemon("surety-client-verdicts"));
+    private final Callbacks callbacks = new Callbacks(callbackThread);
     private final Nodes nodes;
     private final List<Dispatcher> dispatchers = new ArrayList<>();
     private long lastTickNs = System.nanoTime();
@@ -108,7 +109,7 @@ public final class SuretyClient implements AutoCloseable {
             dispatchers.forEach(dispatcher -> dispatcher.abort(SuretyException.unavailable("the client was closed")));
             nodes.close();
             loop.shutdownNow();
-            callbacks.shutdown();
+            callbackThread.shutdown();
         });
     }
 

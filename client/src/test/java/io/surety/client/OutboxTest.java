@@ -13,14 +13,17 @@ import io.surety.protocol.merge.MergedBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -116,22 +119,81 @@ class OutboxTest {
 
     @Test
     @Timeout(60)
-    @ExpectedToFail("a callback may be waiting for the sender, so it holds nobody back")
-    void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
-        CompletableFuture<Void> caughtUp = new CompletableFuture<>();
-        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
-            fallBehind(callbacks, () -> {
-                while (!caughtUp.isDone()) {
-                    Thread.onSpinWait();
-                }
-            });
-            Thread sender = Thread.ofPlatform().daemon().start(() -> send(1));
-            boolean sentAtOnce = sender.join(Duration.ofSeconds(30));
-            caughtUp.complete(null);
-            sender.join();
+    void smallSendsOvertakeALargeOneByNoMoreThanItsOwnSize() throws InterruptedException {
+        outbox = open(
+                ClientOptions.DEFAULTS.withMaxPendingBytes(MergedBatch.leastBytes(SCHEMA, 100_000)), Runnable::run);
+        send(60_000);
+        MergedBatch first = Objects.requireNonNull(outbox.take(0, true, true));
+        Thread large = blockedOrDone(() -> send(45_000));
+        AtomicInteger overtaken = new AtomicInteger();
+        Thread small = blockedOrDone(() -> {
+            for (int sends = 0; sends < 100; sends++) {
+                send(1_000);
+                MergedBatch batch = Objects.requireNonNull(outbox.take(0, true, true));
+                outbox.complete(batch, Verdicts.allSaved(batch.size()), List.of());
+                overtaken.incrementAndGet();
+            }
+        });
 
-            assertThat(sentAtOnce).isFalse();
+        assertThat(overtaken).hasValue(44);
+        outbox.complete(first, Verdicts.allSaved(60_000), List.of());
+        large.join();
+        small.join();
+        assertThat(overtaken).hasValue(100);
+    }
+
+    /** They take longer together than one may that is not to count as stuck. */
+    @Test
+    @Timeout(60)
+    void aSendWaitsForCallbacksThatAreFarBehind() {
+        AtomicInteger called = new AtomicInteger();
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            answerManySends(callbacks, () -> {
+                LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+                called.incrementAndGet();
+            });
+            send(2_000);
+
+            assertThat(called).hasValue(300);
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void callbacksThatEachWaitForTheSenderDelayItOnlyOnce() {
+        Semaphore sent = new Semaphore(0);
+        Semaphore called = new Semaphore(0);
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            answerManySends(callbacks, () -> {
+                sent.acquireUninterruptibly();
+                called.release();
+            });
+            for (int sends = 0; sends < 300; sends++) {
+                send(1);
+                sent.release();
+                called.acquireUninterruptibly();
+            }
+        }
+        assertThat(batchSizes()).containsExactly(300);
+    }
+
+    /** Their one batch takes most of the bound. */
+    private void answerManySends(Executor callbacks, Runnable callback) {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(100_000), callbacks);
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
+        batch.resize(1);
+        for (int sends = 0; sends < 300; sends++) {
+            var _ = outbox.add(batch, () -> {}).thenRun(callback);
+        }
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(300), List.of());
+    }
+
+    private static Thread blockedOrDone(Runnable sends) {
+        Thread sender = Thread.ofPlatform().daemon().start(sends);
+        while (Set.of(Thread.State.RUNNABLE, Thread.State.BLOCKED).contains(sender.getState())) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        return sender;
     }
 
     @Test
@@ -175,7 +237,8 @@ class OutboxTest {
     }
 
     private static Outbox open(ClientOptions options, Executor callbacks) {
-        return new Outbox(StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), options, callbacks);
+        return new Outbox(
+                StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), options, new Callbacks(callbacks));
     }
 
     private List<Integer> batchSizes() {

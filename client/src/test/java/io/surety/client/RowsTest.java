@@ -29,7 +29,9 @@ class RowsTest {
             600_000);
 
     private final Outbox outbox = new Outbox(
-            StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), ClientOptions.DEFAULTS, Runnable::run);
+            StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")),
+            ClientOptions.DEFAULTS,
+            new Callbacks(Runnable::run));
     private final StreamWriter writer = new StreamWriter(7, SCHEMA, outbox, () -> {});
 
     @Test

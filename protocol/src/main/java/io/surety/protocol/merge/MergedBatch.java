@@ -35,6 +35,7 @@ public final class MergedBatch {
     private long otherBytes = BATCH_BYTES;
     private int[] rowsInSend;
     private boolean sealed;
+    private volatile int answeredSends;
 
     public MergedBatch(StreamSchema schema, int expectedRows, boolean continuation) {
         this.readings = new ReadingBatch(schema, expectedRows);
@@ -126,9 +127,15 @@ public final class MergedBatch {
         answered.completeExceptionally(failure);
     }
 
+    /** How many of its sends have had their answers, and run their callbacks. Safe on any thread. */
+    public int answeredSends() {
+        return answeredSends;
+    }
+
     private void answerSends() {
         for (int index = 0; index < pieces.size(); index++) {
             pieces.get(index).send().answered(end(index) - pieces.get(index).first());
+            answeredSends = index + 1;
         }
     }
 
