@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.HashRange;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
@@ -19,17 +20,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The logs were written by the last build with format 4. Each line has an entry, and what that build made of it. */
+/** Each log was written by the last build with its format. A line has an entry and what that build made of it, or its snapshot. */
 class StoredLogTest {
     @Test
     void aLogWithChangesOfEveryTermAndLoansAcrossClosesReplaysToTheVerdictsThatItGave() throws IOException {
-        assertThat(replay("format-4.log", 2)).contains("FUTURE", "DEFERRED", "DUPLICATE", "OVER_RATE");
+        assertThat(replay("format-4.log", 2, false)).contains("FUTURE", "DEFERRED", "DUPLICATE", "OVER_RATE");
     }
 
     /** Its fleet falls silent as it goes live, while young, while small, and at last while large enough to be held. */
     @Test
     void aLogWithSilencesReplaysToTheVerdictsThatItGave() throws IOException {
-        var _ = replay("format-4-silences.log", 1);
+        var _ = replay("format-4-silences.log", 1, false);
+    }
+
+    @Test
+    void soDoesOneWhoseEntriesHoldSecondsWithNoLoggedClose() throws IOException {
+        assertThat(replay("format-5-holds.log", 2, false)).contains("DEFERRED", "OVER_RATE");
+    }
+
+    @Test
+    void soDoesOneWhoseHoldSpillsAndFillsTheRoom() throws IOException {
+        assertThat(replay("format-5-spills.log", 1, false)).contains("NO_ROOM");
+    }
+
+    @Test
+    void soDoThoseOfASplitThatASilenceCrosses() throws IOException {
+        var _ = replay("format-5-parent.log", 1, false);
+        var _ = replay("format-5-child.log", 1, true);
     }
 
     @ParameterizedTest
@@ -96,18 +113,33 @@ class StoredLogTest {
         return Files.readAllLines(Path.of("src/test/stored", file));
     }
 
-    private static String replay(String file, int partitions) throws IOException {
-        TestStream stream = new TestStream(1, TestStream.PLUGS, partitions);
-        SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
-        PartitionMachine machine =
-                new PartitionMachine(stream.specs.getFirst(), () -> log, TestSpills::unwanted, stream, 0);
+    /** Once straight through, and once with a restart at each stored snapshot, and from one of this build's every few entries. */
+    private static String replay(String file, int partitions, boolean child) throws IOException {
         List<String> lines = linesOf(file);
-
-        for (int index = 0; index < lines.size(); index++) {
-            String[] parts = lines.get(index).split(" ", 2);
-            assertThat(outcome(machine, index, Base64.getDecoder().decode(parts[0])))
-                    .as("entry %d", index)
-                    .isEqualTo(parts[1]);
+        for (boolean restarts : List.of(false, true)) {
+            TestStream stream = new TestStream(1, TestStream.PLUGS, partitions);
+            long origin = stream.specs.getFirst().origin();
+            PartitionSpec spec = child
+                    ? new PartitionSpec(TestStream.PLUGS, 1, HashRange.ALL.part(0, 2), origin, origin, true)
+                    : stream.specs.getFirst();
+            SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
+            SlideLog spills = SlideLog.open(stream.host.disk(), "replay-spills", stream.host.loop());
+            PartitionMachine machine = new PartitionMachine(spec, () -> log, () -> spills, stream, 0);
+            for (int index = 0; index < lines.size(); index++) {
+                String[] parts = lines.get(index).split(" ", 2);
+                byte[] bytes = Base64.getDecoder().decode(parts[0]);
+                boolean stored = parts[1].equals("snapshot");
+                if (!stored) {
+                    assertThat(outcome(machine, index, bytes))
+                            .as("line %d", index)
+                            .isEqualTo(parts[1]);
+                }
+                if (restarts && (stored || index % 7 == 0)) {
+                    byte[] snapshot = stored ? bytes : stream.host.await(machine.snapshot());
+                    machine = new PartitionMachine(spec, () -> log, () -> spills, stream, 0);
+                    machine.restore(snapshot);
+                }
+            }
         }
         return String.join("", lines);
     }
