@@ -72,6 +72,8 @@ public interface Gateway {
 
     KeptBatches kept();
 
+    MqttSessions sessions();
+
     /** Takes the way in which this server answers the others. That is called on the main loop, and must not block. */
     OtherServers meetOtherServers(UnaryOperator<byte[]> answers);
 

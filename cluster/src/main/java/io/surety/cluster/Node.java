@@ -4,6 +4,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
+import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.api.OtherServers;
@@ -18,6 +19,7 @@ import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.ServerQuestions;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
+import io.surety.cluster.sessions.SessionRequests;
 import io.surety.mesh.Async;
 import io.surety.mesh.Formation;
 import io.surety.mesh.Messenger;
@@ -128,6 +130,11 @@ public final class Node implements Gateway {
     public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
         questions.answerBy(answers);
         return questions;
+    }
+
+    @Override
+    public MqttSessions sessions() {
+        return new SessionRequests(loop, () -> member().servingWith());
     }
 
     @Override

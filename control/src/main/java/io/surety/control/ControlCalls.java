@@ -68,6 +68,7 @@ public final class ControlCalls {
     static final Method<Join, Long> JOIN = edit("join", Codec.json(Join.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
+    public static final Method<Boolean, Long> PLACE_SESSIONS = edit("place-sessions", Codec.BOOLEAN);
     public static final Method<String, Long> CHECK_REMOVAL = edit("check-removal", Codec.STRING);
     public static final Method<Remove, Long> REMOVE_NODE = edit("remove-node", Codec.json(Remove.class));
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));

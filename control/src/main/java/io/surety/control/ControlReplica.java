@@ -8,6 +8,7 @@ import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Partitioning;
+import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.history.History;
 import io.surety.dataflow.feed.Feed;
@@ -159,6 +160,7 @@ public final class ControlReplica {
     private void serve(Leaders.Office office) {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
+        office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
         office.serve(ControlCalls.JOIN, request -> controller().join(request));
         office.serve(
                 ControlCalls.CHECK_REMOVAL,

@@ -72,6 +72,7 @@ record MapPatch(
                 map.overload(),
                 map.control(),
                 map.kept(),
+                map.sessions(),
                 map.streams().stream()
                         .map(stream -> stream.withLayout(partitionsByStream.apply(stream.id()), stream.counts()))
                         .toList(),

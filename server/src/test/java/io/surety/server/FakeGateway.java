@@ -7,6 +7,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
+import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.OtherServers;
 import io.surety.api.RecordReport;
@@ -72,6 +73,7 @@ final class FakeGateway implements Gateway {
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
     final FakeServers servers = new FakeServers();
+    final FakeSessions sessions = new FakeSessions(() -> streams().clockMs(7));
     final FakeKept kept = new FakeKept();
     final AtomicInteger batches = new AtomicInteger();
     final AtomicInteger resultsRead = new AtomicInteger();
@@ -164,6 +166,11 @@ final class FakeGateway implements Gateway {
     @Override
     public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
         return servers.add(answers);
+    }
+
+    @Override
+    public MqttSessions sessions() {
+        return sessions;
     }
 
     @Override

@@ -6,14 +6,16 @@ import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.range.RangeHost;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.SideHost;
+import io.surety.cluster.sessions.SessionsHost;
 import io.surety.consensus.GroupSpec;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;
-import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -40,12 +42,12 @@ public final class Replicas {
     private final Set<String> inTransit = new HashSet<>();
     private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
+    private final Set<String> knownSideGroups = new HashSet<>();
     private final LoadMeter meter;
     private final Combiners combiners;
     private final ReplicaHealth health;
     private final CloseTimer closes;
     private long placedVersion = -1;
-    private boolean knowsOfKept;
 
     public Replicas(NodeServices services) {
         this.services = services;
@@ -160,35 +162,39 @@ public final class Replicas {
                 }
             }
         }
-        placeKept(map.kept(), unwanted);
+        map.sideGroups().forEach(group -> placeSideGroup(map, group, unwanted));
         for (String name : unwanted) {
             Hosted host = Objects.requireNonNull(hosted.remove(name));
             untold.remove(name);
             if (host instanceof PartitionHost partition) {
                 partition.leaveGroup();
-            } else if (host instanceof KeptHost kept) {
-                kept.leaveGroup();
+            } else if (host instanceof SideHost side) {
+                side.leaveGroup();
             }
             host.loop().execute(host::delete);
         }
     }
 
-    private void placeKept(@Nullable KeptEntry kept, Set<String> unwanted) {
-        if (kept == null || services.control().strays().contains(KeptEntry.NAME)) {
+    private void placeSideGroup(ClusterMap map, SideGroup group, Set<String> unwanted) {
+        if (services.control().strays().contains(group.name())) {
             return;
         }
         String self = services.links().self();
-        if (kept.placement().inTransitAt(self)) {
-            inTransit.add(KeptEntry.NAME);
+        if (group.placement().inTransitAt(self)) {
+            inTransit.add(group.name());
         }
-        boolean wanted = kept.placement().hosts().contains(self);
-        if (wanted && !unwanted.remove(KeptEntry.NAME)) {
-            boolean brandNew = !knowsOfKept && services.control().newToThisRun(kept.version());
-            hosted.put(KeptEntry.NAME, new KeptHost(services, kept, brandNew));
-        } else if (!wanted && !knowsOfKept) {
+        boolean firstSight = knownSideGroups.add(group.name());
+        boolean wanted = group.placement().hosts().contains(self);
+        if (wanted && !unwanted.remove(group.name())) {
+            boolean brandNew = firstSight && services.control().newToThisRun(group.version());
+            hosted.put(
+                    group.name(),
+                    group.keepsMessages()
+                            ? new KeptHost(services, group, brandNew)
+                            : new SessionsHost(services, group, map.sessions(), brandNew));
+        } else if (!wanted && firstSight && group.keepsMessages()) {
             KeptHost.deleteLeftovers(services.links().platform());
         }
-        knowsOfKept = true;
     }
 
     private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
  * @param joins of the nodes, but for those that have yet to join under this release
  * @param draining nodes that are to hold nothing, so that they can be removed
+ * @param sessions the groups that share the MQTT sessions, if any have been needed
  * @param stopped by task id
  * @param eras the latest, oldest first
  * @param pushedBack by stream id, why it takes no readings for now
@@ -42,6 +43,7 @@ public record ClusterMap(
         Overload overload,
         Placement control,
         @Nullable KeptEntry kept,
+        List<SideGroup> sessions,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
         SortedMap<Long, TaskStop> stopped,
@@ -56,6 +58,7 @@ public record ClusterMap(
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
+        sessions = Objects.requireNonNullElse(sessions, List.of());
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
         joins = Objects.requireNonNullElse(joins, List.of());
         eras = Objects.requireNonNullElse(eras, List.of());
@@ -148,15 +151,21 @@ public record ClusterMap(
         return feeds;
     }
 
-    /** The groups of partitions and of kept messages that a node hosts. */
+    public List<SideGroup> sideGroups() {
+        return Stream.concat(Stream.ofNullable(kept).map(KeptEntry::group), sessions.stream())
+                .toList();
+    }
+
+    /** The groups of partitions, and the side groups, that a node hosts. */
     public List<String> groupsOn(String node) {
         Stream<String> ofPartitions = streams.stream()
                 .flatMap(stream -> stream.partitions().stream()
                         .filter(partition -> partition.placement().hosts().contains(node))
                         .map(partition -> stream.groupOf(partition.number())));
-        boolean hostsKept = kept != null && kept.placement().hosts().contains(node);
-        return Stream.concat(ofPartitions, hostsKept ? Stream.of(KeptEntry.NAME) : Stream.empty())
-                .toList();
+        Stream<String> others = sideGroups().stream()
+                .filter(group -> group.placement().hosts().contains(node))
+                .map(SideGroup::name);
+        return Stream.concat(ofPartitions, others).toList();
     }
 
     /** The nodes that one must deal with at once, should it take over a group: its peers, and for a root the range owners. */
@@ -168,7 +177,7 @@ public record ClusterMap(
                 .toList();
         Stream<Placement> shared = Stream.of(
                         Stream.of(control),
-                        Stream.ofNullable(kept).map(KeptEntry::placement),
+                        sideGroups().stream().map(SideGroup::placement),
                         partitionPlacements(),
                         ranges.stream())
                 .flatMap(placements -> placements)

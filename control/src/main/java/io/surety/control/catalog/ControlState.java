@@ -66,6 +66,7 @@ public record ControlState(
                 null,
                 List.of(),
                 List.of(),
+                List.of(),
                 new TreeMap<>(),
                 new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),

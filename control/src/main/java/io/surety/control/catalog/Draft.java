@@ -47,6 +47,7 @@ public final class Draft {
     private Placement control;
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
+    private List<SideGroup> sessions;
     private long lastId;
     private long version;
 
@@ -71,6 +72,7 @@ public final class Draft {
         control = map.control();
         history = map.history();
         kept = map.kept();
+        sessions = map.sessions();
         lastId = map.lastId();
         version = base.version() + 1;
     }
@@ -170,6 +172,10 @@ public final class Draft {
     /** For a cluster that takes over another's streams and tasks. */
     void skipIdsThrough(long id) {
         lastId = Math.max(lastId, id);
+    }
+
+    void putSessions(List<SideGroup> groups) {
+        sessions = groups;
     }
 
     public void placeControl(Placement placement) {
@@ -302,6 +308,7 @@ public final class Draft {
                 overload,
                 control,
                 kept,
+                sessions,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
                 new TreeMap<>(stopped),

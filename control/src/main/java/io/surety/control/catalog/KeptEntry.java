@@ -9,6 +9,10 @@ public record KeptEntry(long version, Placement placement) {
     /** The name of the group, and of its {@link Part}. */
     public static final String NAME = "kept";
 
+    SideGroup group() {
+        return new SideGroup(NAME, version, placement);
+    }
+
     public static void create(Draft draft) {
         if (draft.map().kept() == null) {
             draft.put(new KeptEntry(draft.version(), Placer.spread(draft, 1).getFirst()));

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Something that is placed as a whole: a partition, a value range, the control group or the kept messages.
+ * Something that is placed as a whole: a partition, a value range, the control group or a {@link SideGroup}.
  *
  * @param name that of its first feed, or {@link #CONTROL}
  * @param title how decisions refer to it
@@ -17,7 +17,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
 
     /** Partitions and the control group run consensus. The owners of a range have no leader. */
     public enum Kind {
-        /** The control group, and the kept messages. Neither is moved for balance. */
+        /** The control group, and the side groups. None is moved for balance. */
         CONTROL,
         PARTITION,
         RANGE
@@ -30,9 +30,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
             return part.placement;
         };
         parts.add(control(map));
-        if (map.kept() != null) {
-            parts.add(kept(map.kept()));
-        }
+        map.sideGroups().forEach(group -> parts.add(side(group)));
         map.streams().forEach(stream -> placed(stream, note));
         return parts;
     }
@@ -46,8 +44,12 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
         ClusterMap map = draft.map();
         draft.placeControl(place.apply(control(map)));
         if (map.kept() != null) {
-            draft.put(new KeptEntry(map.kept().version(), place.apply(kept(map.kept()))));
+            draft.put(new KeptEntry(
+                    map.kept().version(), place.apply(side(map.kept().group()))));
         }
+        draft.putSessions(map.sessions().stream()
+                .map(group -> group.with(place.apply(side(group))))
+                .toList());
         map.streams().forEach(stream -> draft.put(placed(stream, place)));
     }
 
@@ -59,8 +61,8 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
         return new Part(Kind.CONTROL, CONTROL, "the control group", map.control(), true);
     }
 
-    private static Part kept(KeptEntry entry) {
-        return new Part(Kind.CONTROL, KeptEntry.NAME, "the kept messages", entry.placement(), true);
+    private static Part side(SideGroup group) {
+        return new Part(Kind.CONTROL, group.name(), group.title(), group.placement(), true);
     }
 
     private static StreamEntry placed(StreamEntry stream, Function<Part, Placement> place) {

@@ -8,6 +8,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
+import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.OtherServers;
 import io.surety.api.RecordReport;
@@ -159,6 +160,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
         return node.meetOtherServers(answers);
+    }
+
+    @Override
+    public MqttSessions sessions() {
+        return node.sessions();
     }
 
     @Override

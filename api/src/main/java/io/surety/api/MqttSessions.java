@@ -1,0 +1,127 @@
+package io.surety.api;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The replicated sessions of MQTT clients, which give a message with no time of its own its arrival time once. A few
+ * groups share the clients. Any thread may call it.
+ */
+public interface MqttSessions {
+    /** The longest that a session outlasts its connection. */
+    long MAX_EXPIRY_MS = 86_400_000;
+
+    /** A connection whose session is to outlast it must take a step this often. */
+    long TOUCH_PERIOD_MS = 240_000;
+
+    /** How far ahead of the clock a time may be given. */
+    long MAX_LEAD_MS = 1_000;
+
+    /**
+     * One connection of a client.
+     *
+     * @param nonce tells it from the client's other connections
+     * @param expiryMs for how long the client may resume the session once it has ended
+     */
+    record Connection(long client, long nonce, long expiryMs) {}
+
+    /**
+     * Who takes a step.
+     *
+     * @param turn from {@link Opened}
+     * @param sequence rises with each step of a connection, so that one which is repeated or held up has no effect
+     */
+    record Caller(Connection connection, long turn, long sequence) {}
+
+    /**
+     * A PUBLISH at QoS 1 or 2.
+     *
+     * @param number its place among the messages of its connection, from 1
+     * @param digest of its topic and payload
+     * @param repeated its DUP flag
+     */
+    record Packet(int id, long number, long digest, boolean repeated) {}
+
+    /**
+     * Asks for a time for some of a message's rows in one stream.
+     *
+     * @param keys hashes of their keys, none of which may have had that time before. With none, the time is as wanted.
+     */
+    record Wish(long streamId, BitSet rows, List<Integer> keys, long wantedMs) {}
+
+    record Stamp(long streamId, BitSet rows, long timeMs) {}
+
+    sealed interface Step {}
+
+    /**
+     * Comes before the CONNACK, and shuts out the client's earlier connections.
+     *
+     * @param mayResume false for Clean Start, or if the client has been told that there is no session
+     */
+    record Open(Connection connection, boolean mayResume) implements Step {}
+
+    /** For a message that will not be sent again. */
+    record TakeTime(Wish wish) implements Step {}
+
+    record InSession(Caller caller, Action action) implements Step {}
+
+    sealed interface Action {}
+
+    /**
+     * Comes before rows are sent to be saved. They get the times that an earlier send of the message gave them, if any.
+     *
+     * @param renew whether they can never be saved under the times that they have
+     */
+    record Bind(Packet packet, Wish wish, boolean renew) implements Action {}
+
+    /**
+     * Comes before the PUBACK or PUBREC.
+     *
+     * @param releaseFollows whether the packet id stays taken until a PUBREL
+     * @param success whether a resend may simply be acknowledged
+     */
+    record Answer(Packet packet, boolean releaseFollows, boolean success) implements Action {}
+
+    /** Comes after the PUBACK, or before the PUBCOMP. It spares a message of this connection with a later number. */
+    record Release(int packetId, long throughNumber) implements Action {}
+
+    /** Says that the connection sent no answer to messages with a later number, and never will. */
+    record Close(long answeredThroughNumber) implements Action {}
+
+    /** Keeps the session alive, and stores a byte of flags for a connection that resumes it. */
+    record Touch(int subscriptions) implements Action {}
+
+    sealed interface Reply {}
+
+    /**
+     * The reply to {@link Open}.
+     *
+     * @param turn orders the connections of a group's clients
+     * @param packetIds those that stand for messages
+     */
+    record Opened(long turn, boolean resumed, int subscriptions, List<Integer> packetIds) implements Reply {}
+
+    /** A message's times in one stream. If they are inherited, rows may have been saved under them already. */
+    record Stamped(List<Stamp> stamps, boolean inherited) implements Reply {}
+
+    /** They are sent by position. */
+    enum Status implements Reply {
+        DONE,
+        /** An earlier send of the message succeeded. */
+        SETTLED,
+        /** The client has made a later connection. */
+        SUPERSEDED,
+        /** Nothing was done, and the step may be taken again shortly. So it is with the next two. */
+        AGAIN,
+        FULL,
+        /** A key has had every time that the group can give it for now. */
+        NO_TIME_FREE
+    }
+
+    /** How many groups there are. That is 0 until they are placed, and never changes afterwards. */
+    CompletableFuture<Integer> groups(boolean place);
+
+    /** Commits steps in order, and gives a reply for each. After a failure they may still take effect. */
+    CompletableFuture<List<Reply>> take(int group, List<Step> steps);
+}

@@ -1,0 +1,115 @@
+package io.surety.cluster.sessions;
+
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The message that a packet id stands for, and the times of its rows. */
+final class Binding {
+    private static final int BYTES = 160;
+    private static final int STAMP_BYTES = 96;
+
+    /** What its last connection may have sent. They are stored by position. */
+    enum Answered {
+        NOTHING,
+        /** A PUBACK, or a PUBREC with an error. A client that has it may use the id again. */
+        FREEING_THE_ID,
+        /** A PUBREC that a PUBREL must follow. */
+        HOLDING_THE_ID
+    }
+
+    final long digest;
+
+    /** The connection that last carried it, and its number there. */
+    long nonce;
+
+    long number;
+    long expiresAtMs;
+    Answered answered = Answered.NOTHING;
+
+    /** Whether a connection that is over may have sent a PUBREC for it. */
+    boolean received;
+
+    boolean settled;
+
+    /** Whether the client has since been told that there is no session. */
+    boolean orphaned;
+
+    /** No row has two. */
+    private List<Stamp> stamps = List.of();
+
+    Binding(long digest) {
+        this.digest = digest;
+    }
+
+    boolean isCarriedBy(Connection connection, Packet packet) {
+        return nonce == connection.nonce() && number == packet.number();
+    }
+
+    boolean mayHaveBeenReceived() {
+        return received || answered == Answered.HOLDING_THE_ID;
+    }
+
+    void passTo(Connection connection, Packet packet) {
+        nonce = connection.nonce();
+        number = packet.number();
+        received = mayHaveBeenReceived();
+        answered = Answered.NOTHING;
+        orphaned = false;
+    }
+
+    List<Stamp> stampsIn(long streamId) {
+        return stamps.stream().filter(stamp -> stamp.streamId() == streamId).toList();
+    }
+
+    /** Its rows lose the times that they had. */
+    void add(Stamp added) {
+        List<Stamp> all = new ArrayList<>();
+        for (Stamp stamp : stamps) {
+            BitSet rows = (BitSet) stamp.rows().clone();
+            if (stamp.streamId() == added.streamId()) {
+                rows.andNot(added.rows());
+            }
+            if (!rows.isEmpty()) {
+                all.add(new Stamp(stamp.streamId(), rows, stamp.timeMs()));
+            }
+        }
+        all.add(added);
+        stamps = List.copyOf(all);
+    }
+
+    /** About how much heap it takes. */
+    long bytes() {
+        return BYTES
+                + stamps.stream()
+                        .mapToLong(stamp -> STAMP_BYTES + (long) stamp.rows().length() / Byte.SIZE)
+                        .sum();
+    }
+
+    void write(ByteWriter out) {
+        out.putLong(digest)
+                .putLong(nonce)
+                .putVarint(number)
+                .putSigned(expiresAtMs)
+                .putVarint(answered.ordinal());
+        SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
+    }
+
+    static Binding read(ByteReader in) {
+        Binding binding = new Binding(in.getLong());
+        binding.nonce = in.getLong();
+        binding.number = in.getVarint();
+        binding.expiresAtMs = in.getSigned();
+        binding.answered = Answered.values()[in.getCount(Answered.values().length - 1)];
+        binding.received = in.getBoolean();
+        binding.settled = in.getBoolean();
+        binding.orphaned = in.getBoolean();
+        binding.stamps = List.copyOf(SessionCalls.STAMPS.read(in));
+        return binding;
+    }
+}

@@ -1,0 +1,206 @@
+package io.surety.cluster.sessions;
+
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.cluster.sessions.Binding.Answered;
+import io.surety.mesh.Codec;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's last connection, and the messages that its packet ids stand for. A client may use a free id for a new
+ * message with the same content, so a packet is a resend only if its id cannot have been freed. Times are the group's age.
+ */
+final class Session {
+    static final int BYTES = 224;
+
+    /** How long a connection that has said nothing may still be open, and how long a resend may take with no session. */
+    private static final long SILENCE_MS = Duration.ofMinutes(10).toMillis();
+
+    /** How long a session with nothing in it stays, to shut out an earlier connection whose node was paused. */
+    private static final long FENCE_MS = Duration.ofMinutes(2).toMillis();
+
+    /** How long a resend waits for the last connection's node to say whether it sent the answer. */
+    private static final long CLOSE_PATIENCE_MS = 4_000;
+
+    private static final Codec<SortedMap<Integer, Binding>> BINDINGS =
+            SessionCalls.PACKET_ID.mapTo(new Codec<>((out, binding) -> binding.write(out), Binding::read));
+
+    enum Match {
+        NEW,
+        SAME,
+        NOT_KNOWN_YET
+    }
+
+    Connection connection;
+    long turn;
+    long sequence;
+    boolean resumed;
+    boolean closed;
+    int subscriptions;
+    private long openedAtMs;
+    private long usedAtMs;
+    private SortedMap<Integer, Binding> bindings = new TreeMap<>();
+    private long bytes = BYTES;
+
+    Session(Connection connection, long turn, long nowMs) {
+        this.connection = connection;
+        this.turn = turn;
+        openedAtMs = nowMs;
+        usedAtMs = nowMs;
+    }
+
+    void passTo(Connection next, long nextTurn, boolean mayResume, long nowMs) {
+        resumed = mayResume && isResumable(nowMs);
+        // A client that was told of no session, and did not send a message again at once, may have dropped it.
+        // One that starts clean owes no PUBREL.
+        dropIf(binding -> binding.orphaned || (!mayResume && binding.received));
+        for (Binding binding : bindings.values()) {
+            binding.orphaned = !resumed;
+            if (!mayResume && binding.answered == Answered.HOLDING_THE_ID) {
+                binding.answered = Answered.FREEING_THE_ID;
+            }
+        }
+        connection = next;
+        turn = nextTurn;
+        sequence = 0;
+        closed = false;
+        subscriptions = resumed ? subscriptions : 0;
+        openedAtMs = nowMs;
+        usedAtMs = nowMs;
+    }
+
+    private boolean isResumable(long nowMs) {
+        return connection.expiryMs() > 0 && nowMs <= usedAtMs + (closed ? 0 : SILENCE_MS) + connection.expiryMs();
+    }
+
+    void use(long nextSequence, long nowMs) {
+        sequence = nextSequence;
+        usedAtMs = nowMs;
+    }
+
+    List<Integer> packetIds() {
+        return List.copyOf(bindings.keySet());
+    }
+
+    @Nullable
+    Binding get(int packetId) {
+        return bindings.get(packetId);
+    }
+
+    /** Whether a packet of the present connection is the message that its id has stood for. */
+    Match match(Binding binding, Packet packet, long nowMs) {
+        if (binding.isCarriedBy(connection, packet)) {
+            return Match.SAME;
+        }
+        boolean sameConnection = binding.nonce == connection.nonce();
+        // Some clients set no DUP flag. In a resumed session the id is enough.
+        boolean mayBeResend = packet.repeated() || !(sameConnection || binding.orphaned);
+        if (!mayBeResend || binding.digest != packet.digest()) {
+            return Match.NEW;
+        } else if (binding.answered != Answered.FREEING_THE_ID) {
+            return Match.SAME;
+        }
+        return sameConnection || nowMs > openedAtMs + CLOSE_PATIENCE_MS ? Match.NEW : Match.NOT_KNOWN_YET;
+    }
+
+    /** Has a packet's id stand for the binding, with one more stamp if that is given. */
+    void bind(Packet packet, Binding binding, @Nullable Stamp added, long nowMs) {
+        drop(packet.id());
+        if (!binding.isCarriedBy(connection, packet)) {
+            binding.passTo(connection, packet);
+        }
+        if (added != null) {
+            binding.add(added);
+        }
+        binding.expiresAtMs = nowMs + SILENCE_MS + connection.expiryMs();
+        bindings.put(packet.id(), binding);
+        bytes += binding.bytes();
+    }
+
+    void answer(Answer answer) {
+        Binding binding = bindings.get(answer.packet().id());
+        if (binding != null && binding.isCarriedBy(connection, answer.packet())) {
+            binding.answered = answer.releaseFollows() ? Answered.HOLDING_THE_ID : Answered.FREEING_THE_ID;
+            binding.settled = answer.success();
+        }
+    }
+
+    void release(Release release) {
+        Binding binding = bindings.get(release.packetId());
+        if (binding != null && (binding.nonce != connection.nonce() || binding.number <= release.throughNumber())) {
+            drop(release.packetId());
+        }
+    }
+
+    /** Takes a connection's last word, which holds even if a later one has been made. */
+    void close(long nonce, long answeredThroughNumber, long nowMs) {
+        for (Binding binding : bindings.values()) {
+            if (binding.nonce == nonce && binding.number > answeredThroughNumber) {
+                binding.answered = Answered.NOTHING;
+            } else if (binding.nonce == nonce) {
+                binding.received = binding.mayHaveBeenReceived();
+            }
+        }
+        dropIf(binding -> binding.nonce == nonce && binding.answered == Answered.FREEING_THE_ID);
+        if (nonce == connection.nonce() && !closed) {
+            closed = true;
+            usedAtMs = nowMs;
+        }
+    }
+
+    /** Drops what has expired, and says whether that is the whole session. */
+    boolean expire(long nowMs) {
+        // A node may take long to notice that its client has gone, and the session's expiry counts only from then.
+        boolean resumable = isResumable(nowMs);
+        dropIf(binding -> nowMs > binding.expiresAtMs && !(resumable && binding.nonce == connection.nonce()));
+        return bindings.isEmpty() && !resumable && nowMs > usedAtMs + FENCE_MS;
+    }
+
+    /** About how much heap it takes. */
+    long bytes() {
+        return bytes;
+    }
+
+    private void drop(int packetId) {
+        Binding dropped = bindings.remove(packetId);
+        bytes -= dropped == null ? 0 : dropped.bytes();
+    }
+
+    private void dropIf(Predicate<Binding> unwanted) {
+        if (bindings.values().removeIf(unwanted)) {
+            weigh();
+        }
+    }
+
+    private void weigh() {
+        bytes = BYTES + bindings.values().stream().mapToLong(Binding::bytes).sum();
+    }
+
+    void write(ByteWriter out) {
+        SessionCalls.CONNECTION.write(out, connection);
+        out.putVarint(turn).putSigned(openedAtMs).putSigned(usedAtMs).putVarint(sequence);
+        BINDINGS.write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
+    }
+
+    static Session read(ByteReader in) {
+        Session session = new Session(SessionCalls.CONNECTION.read(in), in.getVarint(), in.getSigned());
+        session.usedAtMs = in.getSigned();
+        session.sequence = in.getVarint();
+        session.resumed = in.getBoolean();
+        session.closed = in.getBoolean();
+        session.subscriptions = in.getByte();
+        session.bindings = BINDINGS.read(in);
+        session.weigh();
+        return session;
+    }
+}

@@ -1,0 +1,144 @@
+package io.surety.cluster.sessions;
+
+import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Close;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.TakeTime;
+import io.surety.api.MqttSessions.Touch;
+import io.surety.api.MqttSessions.Wish;
+import io.surety.mesh.Codec;
+import io.surety.mesh.Method;
+import io.surety.platform.Network;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
+
+/** What nodes ask of a group of sessions. Steps go into its log in this form too, and stamps into its snapshots. */
+final class SessionCalls {
+    private static final int MAX_PACKET_ID = 0xFFFF;
+
+    static final Codec<Integer> PACKET_ID =
+            new Codec<>((out, id) -> out.putVarint(id), in -> in.getCount(MAX_PACKET_ID));
+    static final Codec<List<Integer>> KEYS = new Codec<>(ByteWriter::putInt, ByteReader::getInt).list();
+    static final Codec<Connection> CONNECTION = new Codec<>(
+            (out, connection) ->
+                    out.putLong(connection.client()).putLong(connection.nonce()).putVarint(connection.expiryMs()),
+            in -> new Connection(in.getLong(), in.getLong(), in.getVarint()));
+    static final Codec<List<Stamp>> STAMPS = new Codec<Stamp>(
+                    (out, stamp) -> out.putSigned(stamp.streamId())
+                            .putBytes(stamp.rows().toByteArray())
+                            .putSigned(stamp.timeMs()),
+                    in -> new Stamp(in.getSigned(), BitSet.valueOf(in.getBytes()), in.getSigned()))
+            .list();
+    static final Codec<List<Step>> STEPS = new Codec<>(SessionCalls::writeStep, SessionCalls::readStep).list();
+
+    static final Method<List<Step>, List<Reply>> TAKE = new Method<>(
+            "sessions.take",
+            Network.Lane.BULK,
+            STEPS,
+            new Codec<>(SessionCalls::writeReply, SessionCalls::readReply).list());
+
+    private static final Codec<List<Integer>> PACKET_IDS = PACKET_ID.list();
+    private static final Codec<Packet> PACKET = new Codec<>(
+            (out, packet) -> out.putVarint(packet.id())
+                    .putVarint(packet.number())
+                    .putLong(packet.digest())
+                    .putBoolean(packet.repeated()),
+            in -> new Packet(PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean()));
+    private static final Codec<Wish> WISH = new Codec<>(
+            (out, wish) -> {
+                KEYS.write(out.putSigned(wish.streamId()).putBytes(wish.rows().toByteArray()), wish.keys());
+                out.putSigned(wish.wantedMs());
+            },
+            in -> new Wish(in.getSigned(), BitSet.valueOf(in.getBytes()), KEYS.read(in), in.getSigned()));
+
+    private SessionCalls() {}
+
+    private static void writeStep(ByteWriter out, Step step) {
+        switch (step) {
+            case Open open -> {
+                CONNECTION.write(out.putByte(0), open.connection());
+                out.putBoolean(open.mayResume());
+            }
+            case TakeTime take -> WISH.write(out.putByte(1), take.wish());
+            case InSession(Caller caller, Action action) -> {
+                CONNECTION.write(out.putByte(2), caller.connection());
+                writeAction(out.putVarint(caller.turn()).putVarint(caller.sequence()), action);
+            }
+        }
+    }
+
+    private static Step readStep(ByteReader in) {
+        return switch (in.getCount(2)) {
+            case 0 -> new Open(CONNECTION.read(in), in.getBoolean());
+            case 1 -> new TakeTime(WISH.read(in));
+            default -> new InSession(new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint()), readAction(in));
+        };
+    }
+
+    private static void writeAction(ByteWriter out, Action action) {
+        switch (action) {
+            case Bind bind -> {
+                PACKET.write(out.putByte(0), bind.packet());
+                WISH.write(out, bind.wish());
+                out.putBoolean(bind.renew());
+            }
+            case Answer answer -> {
+                PACKET.write(out.putByte(1), answer.packet());
+                out.putBoolean(answer.releaseFollows()).putBoolean(answer.success());
+            }
+            case Release release -> out.putByte(2).putVarint(release.packetId()).putVarint(release.throughNumber());
+            case Close close -> out.putByte(3).putVarint(close.answeredThroughNumber());
+            case Touch touch -> out.putByte(4).putByte(touch.subscriptions());
+        }
+    }
+
+    private static Action readAction(ByteReader in) {
+        return switch (in.getCount(4)) {
+            case 0 -> new Bind(PACKET.read(in), WISH.read(in), in.getBoolean());
+            case 1 -> new Answer(PACKET.read(in), in.getBoolean(), in.getBoolean());
+            case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
+            case 3 -> new Close(in.getVarint());
+            default -> new Touch(in.getByte());
+        };
+    }
+
+    private static void writeReply(ByteWriter out, Reply reply) {
+        switch (reply) {
+            case Opened opened ->
+                PACKET_IDS.write(
+                        out.putByte(0)
+                                .putVarint(opened.turn())
+                                .putBoolean(opened.resumed())
+                                .putByte(opened.subscriptions()),
+                        opened.packetIds());
+            case Stamped stamped -> {
+                STAMPS.write(out.putByte(1), stamped.stamps());
+                out.putBoolean(stamped.inherited());
+            }
+            case Status status -> out.putByte(2).putVarint(status.ordinal());
+        }
+    }
+
+    private static Reply readReply(ByteReader in) {
+        return switch (in.getCount(2)) {
+            case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in));
+            case 1 -> new Stamped(STAMPS.read(in), in.getBoolean());
+            default -> Status.values()[in.getCount(Status.values().length - 1)];
+        };
+    }
+}

@@ -1,0 +1,242 @@
+package io.surety.cluster.sessions;
+
+import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Close;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.TakeTime;
+import io.surety.api.MqttSessions.Touch;
+import io.surety.api.MqttSessions.Wish;
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.mesh.Codec;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One group's sessions as replicated state. A command is a batch of steps, with its leader's clock and limit. */
+public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
+    /** While there are sessions, the leader commits something this often. */
+    static final long SWEEP_PERIOD_MS = 20_000;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final Codec<List<Session>> SESSIONS =
+            new Codec<Session>((out, session) -> session.write(out), Session::read).list();
+
+    private final Stamps stamps;
+    private final Map<Long, Session> sessions = new LinkedHashMap<>();
+    private long clockMs;
+
+    /** For how long the group has run. Neither a stop of the cluster nor a jump of its clock ends a session. */
+    private long ageMs;
+
+    private long sweptAtMs;
+    private long lastTurn;
+    private long bytes;
+
+    public SessionMachine(int group, int groups) {
+        stamps = new Stamps(group, groups);
+    }
+
+    public static byte[] command(long clusterTimeMs, long maxBytes, List<Step> steps) {
+        ByteWriter out = new ByteWriter()
+                .putByte(FORMAT_VERSION)
+                .putSigned(clusterTimeMs)
+                .putVarint(maxBytes);
+        SessionCalls.STEPS.write(out, steps);
+        return out.finish();
+    }
+
+    /** About how much heap the sessions take. */
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public List<Reply> apply(long index, byte[] command) {
+        ByteReader in = versioned(command);
+        long nowMs = in.getSigned();
+        long maxBytes = in.getVarint();
+        List<Step> steps = SessionCalls.STEPS.read(in);
+        ageMs += Math.clamp(nowMs - clockMs, 0, 2 * SWEEP_PERIOD_MS);
+        clockMs = nowMs;
+        if (ageMs - sweptAtMs >= SWEEP_PERIOD_MS) {
+            sweptAtMs = ageMs;
+            sessions.values().removeIf(session -> session.expire(ageMs));
+            weigh();
+        }
+        List<Reply> replies = new ArrayList<>(steps.size());
+        for (Step step : steps) {
+            replies.add(
+                    switch (step) {
+                        case Open open -> charging(open.connection(), () -> open(open, maxBytes));
+                        case InSession(Caller caller, Action action) ->
+                            charging(caller.connection(), () -> act(caller, action, maxBytes));
+                        case TakeTime(Wish wish) -> {
+                            Stamp stamp = stamp(wish, wish.rows());
+                            yield stamp == null ? Status.NO_TIME_FREE : new Stamped(List.of(stamp), false);
+                        }
+                    });
+        }
+        return replies;
+    }
+
+    private Reply charging(Connection connection, Supplier<Reply> change) {
+        long before = bytesOf(connection.client());
+        Reply reply = change.get();
+        bytes += bytesOf(connection.client()) - before;
+        return reply;
+    }
+
+    private long bytesOf(long client) {
+        Session session = sessions.get(client);
+        return session == null ? 0 : session.bytes();
+    }
+
+    /** Most clients never need a time. They take no room, unless they may resume, and then only of the first half. */
+    private Reply open(Open open, long maxBytes) {
+        Connection connection = open.connection();
+        Session session = sessions.get(connection.client());
+        lastTurn++;
+        if (session == null) {
+            session = new Session(connection, lastTurn, ageMs);
+            if (connection.expiryMs() > 0 && bytes < maxBytes / 2) {
+                sessions.put(connection.client(), session);
+            }
+        } else if (!session.connection.equals(connection)) {
+            session.passTo(connection, lastTurn, open.mayResume(), ageMs);
+        }
+        return new Opened(session.turn, session.resumed, session.subscriptions, session.packetIds());
+    }
+
+    private Reply act(Caller caller, Action action, long maxBytes) {
+        Connection connection = caller.connection();
+        // A connection can outlive a group that lost all its disks.
+        lastTurn = Math.max(lastTurn, caller.turn());
+        Session session = sessions.get(connection.client());
+        if (session == null) {
+            if (!(action instanceof Bind)) {
+                return Status.DONE;
+            } else if (bytes >= maxBytes - maxBytes / 4) {
+                // The rest is for the messages of those that have a session.
+                return Status.FULL;
+            }
+            session = new Session(connection, caller.turn(), ageMs);
+            sessions.put(connection.client(), session);
+        } else if (!session.connection.equals(connection) && caller.turn() > session.turn) {
+            // It was opened while the client had no session.
+            session.passTo(connection, caller.turn(), true, ageMs);
+        }
+        if (!(action instanceof Close)) {
+            // A client may leave without waiting for its answers, and its messages are still saved.
+            if ((session.closed && action instanceof Answer) || !session.connection.equals(connection)) {
+                return Status.SUPERSEDED;
+            } else if (caller.sequence() <= session.sequence) {
+                return Status.AGAIN;
+            }
+            session.use(caller.sequence(), ageMs);
+        }
+        switch (action) {
+            case Bind bind -> {
+                return bind(session, bind, maxBytes);
+            }
+            case Answer answer -> session.answer(answer);
+            case Release release -> session.release(release);
+            case Close close -> session.close(connection.nonce(), close.answeredThroughNumber(), ageMs);
+            case Touch touch -> session.subscriptions = touch.subscriptions();
+        }
+        return Status.DONE;
+    }
+
+    private Reply bind(Session session, Bind bind, long maxBytes) {
+        Packet packet = bind.packet();
+        Binding earlier = session.get(packet.id());
+        // A client that does not wait for its answers has used the id again, and can only resend the later message.
+        boolean overtaken =
+                earlier != null && earlier.nonce == session.connection.nonce() && earlier.number > packet.number();
+        Session.Match match = earlier == null || overtaken ? Session.Match.NEW : session.match(earlier, packet, ageMs);
+        Binding binding = earlier != null && match == Session.Match.SAME ? earlier : new Binding(packet.digest());
+        if (match == Session.Match.NOT_KNOWN_YET) {
+            return Status.AGAIN;
+        } else if (earlier == null && (bytes >= maxBytes || session.bytes() >= maxBytes / 4)) {
+            return Status.FULL;
+        } else if (binding.settled) {
+            session.bind(packet, binding, null, ageMs);
+            return Status.SETTLED;
+        }
+        Wish wish = bind.wish();
+        BitSet timeless = (BitSet) wish.rows().clone();
+        if (!bind.renew()) {
+            binding.stampsIn(wish.streamId()).forEach(stamp -> timeless.andNot(stamp.rows()));
+        }
+        Stamp added = timeless.isEmpty() ? null : stamp(wish, timeless);
+        if (added == null && !timeless.isEmpty()) {
+            return Status.NO_TIME_FREE;
+        } else if (overtaken && added != null) {
+            return new Stamped(List.of(added), false);
+        }
+        session.bind(packet, binding, added, ageMs);
+        return new Stamped(binding.stampsIn(wish.streamId()), !timeless.equals(wish.rows()));
+    }
+
+    private @Nullable Stamp stamp(Wish wish, BitSet rows) {
+        OptionalLong timeMs = stamps.take(wish.keys(), wish.wantedMs(), clockMs);
+        return timeMs.isPresent() ? new Stamp(wish.streamId(), rows, timeMs.getAsLong()) : null;
+    }
+
+    private void weigh() {
+        bytes = sessions.values().stream().mapToLong(Session::bytes).sum();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> snapshot() {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
+        stamps.write(
+                out.putSigned(clockMs).putSigned(ageMs).putSigned(sweptAtMs).putVarint(lastTurn));
+        SESSIONS.write(out, List.copyOf(sessions.values()));
+        return CompletableFuture.completedFuture(out.finish());
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ByteReader in = versioned(snapshot);
+        clockMs = in.getSigned();
+        ageMs = in.getSigned();
+        sweptAtMs = in.getSigned();
+        lastTurn = in.getVarint();
+        stamps.read(in);
+        sessions.clear();
+        SESSIONS.read(in).forEach(session -> sessions.put(session.connection.client(), session));
+        weigh();
+    }
+
+    private static ByteReader versioned(byte[] stored) {
+        ByteReader in = new ByteReader(stored);
+        int version = in.getByte();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedBytesException(
+                    "the MQTT sessions have format version " + version + ", which this release cannot read");
+        }
+        return in;
+    }
+}

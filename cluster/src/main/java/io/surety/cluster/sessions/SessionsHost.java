@@ -1,0 +1,73 @@
+package io.surety.cluster.sessions;
+
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Step;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.SideHost;
+import io.surety.consensus.Group;
+import io.surety.control.catalog.SideGroup;
+import io.surety.dataflow.load.DiskWatch;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.platform.HeapBudget;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's replica of one group of MQTT sessions. */
+public final class SessionsHost extends SideHost {
+    /** All the groups that a node hosts may take one part in this many of its heap. */
+    private static final int HEAP_PARTS = 16;
+
+    private final HeapBudget heap;
+    private final SessionMachine machine;
+    private final Group<List<Reply>> group;
+    private long chargedBytes;
+    private boolean deleted;
+
+    /** Called on the main loop. */
+    public SessionsHost(NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew) {
+        super(services, entry);
+        heap = links.platform().heap();
+        machine = new SessionMachine(all.indexOf(entry), all.size());
+        group = open(machine, brandNew);
+        links.leaders().open(entry.name(), group, loop).serve(SessionCalls.TAKE, steps -> {
+            DiskWatch.requireRoom(group.status());
+            return propose(requireClusterTimeMs(), steps);
+        });
+        loop.schedule(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
+    }
+
+    /** There is a group for each node at most, so a node hosts about as many as each has replicas. */
+    private CompletableFuture<List<Reply>> propose(long clusterTimeMs, List<Step> steps) {
+        long maxBytes = heap.limitBytes() / HEAP_PARTS / placement().replicas().size();
+        return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, steps));
+    }
+
+    private void upkeep() {
+        if (deleted) {
+            return;
+        }
+        charge(machine.bytes());
+        long nowMs = links.clock().nowMs();
+        if (group.leads() && nowMs != ClusterClock.UNKNOWN && machine.bytes() > 0) {
+            Async.when(loop, propose(nowMs, List.of()), _ -> {}, _ -> {});
+        }
+        loop.schedule(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
+    }
+
+    private void charge(long bytes) {
+        heap.charge(HeapBudget.Use.LOGS, bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+
+    @Override
+    protected Group<?> group() {
+        return group;
+    }
+
+    @Override
+    public void delete() {
+        deleted = true;
+        charge(0);
+    }
+}

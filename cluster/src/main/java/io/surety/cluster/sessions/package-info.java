@@ -1,0 +1,2 @@
+/** The replicated sessions of MQTT clients. */
+package io.surety.cluster.sessions;

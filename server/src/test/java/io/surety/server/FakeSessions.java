@@ -1,0 +1,51 @@
+package io.surety.server;
+
+import io.surety.api.MqttSessions;
+import io.surety.cluster.sessions.SessionMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** The real machines, with no replication. */
+final class FakeSessions implements MqttSessions {
+    final AtomicInteger commits = new AtomicInteger();
+    final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    volatile int groups = 1;
+    volatile long maxBytes = 1 << 24;
+    volatile Function<List<Step>, CompletableFuture<Void>> beforeCommit = _ -> CompletableFuture.completedFuture(null);
+    volatile Function<List<Step>, CompletableFuture<Void>> beforeReply = _ -> CompletableFuture.completedFuture(null);
+    private final Map<Integer, SessionMachine> machines = new HashMap<>();
+    private final LongSupplier clockMs;
+    private volatile boolean placed;
+
+    FakeSessions(LongSupplier clockMs) {
+        this.clockMs = clockMs;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Integer> groups(boolean place) {
+        placed = placed || place;
+        return CompletableFuture.completedFuture(placed ? groups : 0);
+    }
+
+    @Override
+    public CompletableFuture<List<Reply>> take(int group, List<Step> steps) {
+        return beforeCommit
+                .apply(steps)
+                .thenApply(_ -> commit(group, steps))
+                .thenCompose(given -> beforeReply.apply(steps).thenApply(_ -> given));
+    }
+
+    private synchronized List<Reply> commit(int group, List<Step> steps) {
+        List<Reply> given = machines.computeIfAbsent(group, _ -> new SessionMachine(group, groups))
+                .apply(commits.incrementAndGet(), SessionMachine.command(clockMs.getAsLong(), maxBytes, steps));
+        replies.addAll(given);
+        return given;
+    }
+}
