@@ -1,4 +1,4 @@
-# Shelly plugs and relays, with their default topics. Enable MQTT in each one's settings, with the server NODE:7403.
+# Shelly plugs, relays and meters, with their default topics. Enable MQTT in each one's settings, with the server NODE:7403.
 streams:
   shelly:
     columns:
@@ -15,8 +15,28 @@ streams:
       - topic: "{device}/events/rpc"
         when: /params/switch:*/apower
         json: {ts: /params/ts, channel: "*", power: "/params/switch:*/apower"}
+      # Meters with no relay, covers and dimmers have other members. A message is read by the first mapping that fits.
+      - topic: "{device}/events/rpc"
+        when: /params/pm1:*/apower
+        json: {ts: /params/ts, channel: "*", power: "/params/pm1:*/apower"}
+      - topic: "{device}/events/rpc"
+        when: /params/cover:*/apower
+        json: {ts: /params/ts, channel: "*", power: "/params/cover:*/apower"}
+      - topic: "{device}/events/rpc"
+        when: /params/light:*/apower
+        json: {ts: /params/ts, channel: "*", power: "/params/light:*/apower"}
+      # Energy meters: the sum of three phases, or each clamp.
+      - topic: "{device}/events/rpc"
+        when: /params/em:*/total_act_power
+        json: {ts: /params/ts, channel: "*", power: "/params/em:*/total_act_power"}
+      - topic: "{device}/events/rpc"
+        when: /params/em1:*/act_power
+        json: {ts: /params/ts, channel: "*", power: "/params/em1:*/act_power"}
       # The first generation sends a bare number, with no time. One that is sent again may count again.
       - topic: shellies/{device}/relay/{channel}/power
+        csv: [power]
+        time: arrival
+      - topic: shellies/{device}/emeter/{channel}/power
         csv: [power]
         time: arrival
       # Statuses. No message has /none, so this says that they are no readings, and need not be kept for a day.

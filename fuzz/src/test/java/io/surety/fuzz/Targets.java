@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 enum Targets {
     TEXT(10_000, TextTarget::rows),
     NUMBERS_AND_TIMES(20_000, TextTarget::fields),
+    MAPPED_ARRAYS(5_000, ArrayTarget::create),
     PROTOCOL(20_000, ProtocolTarget::create),
     MANIFESTS(400, ManifestTarget::create),
     HTTP(500, PortTarget::http),

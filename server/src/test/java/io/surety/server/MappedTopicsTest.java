@@ -102,7 +102,7 @@ class MappedTopicsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             flat        | {"home": 2, "load": 1}                   | invalid: row 1: column ts: /ts is missing or null
             flat        | {"ts": 1, "home": 2, "load": 1           | bad_request: the payload is not valid JSON
-            flat        | {"ts": 1, "ts": 2, "home": 2, "load": 1} | bad_request: the payload is not valid JSON
+            flat        | {"ts": 1, "ts": 2, "home": 2, "load": 1} | invalid: row 1: column ts: /ts is given twice
             nested/3/x  | {"ts": 1, "ENERGY": {"load": [1]}}       | invalid: row 1: column load: /ENERGY/load is neither
             nested/x/x  | {"ts": 1, "ENERGY": {"load": 1}}         | bad_request: column home: 'x'
             nested/3    | {"ts": 1, "ENERGY": {"load": 1}}         | not_found: no stream takes

@@ -1,32 +1,20 @@
 package io.surety.server.text;
 
-import io.surety.protocol.ErrorCode;
-import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.TopicMapping;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Finds rows in a short JSON text by the pointers of a mapping. Thread-safe. */
 final class MappedJson {
     private static final Pattern INDEX_FIRST = Pattern.compile("/([0-9]+|\\*)(/.*)?", Pattern.DOTALL);
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .build();
 
     /**
      * A pointer, cut at the step with the star.
@@ -49,15 +37,22 @@ final class MappedJson {
         }
 
         JsonNode find(JsonNode document, String each) {
-            JsonNode found = document.at(before);
+            JsonNode found = DeviceJson.at(document, before);
             return stem == null
                     ? found
-                    : found.at(JsonPointer.empty().appendProperty(stem + each)).at(after);
+                    : DeviceJson.at(DeviceJson.at(found, JsonPointer.empty().appendProperty(stem + each)), after);
+        }
+
+        boolean startsWithStar() {
+            return "".equals(stem) && before.matches();
         }
 
         /** What the star can stand for. */
         Stream<String> each(JsonNode document) {
-            JsonNode found = document.at(before);
+            JsonNode found = DeviceJson.at(document, before);
+            if (DeviceJson.flawOf(found) != null) {
+                return Stream.of("0");
+            }
             String start = String.valueOf(stem);
             return found.isArray()
                     ? IntStream.range(0, found.size()).mapToObj(Integer::toString)
@@ -70,9 +65,18 @@ final class MappedJson {
     /** Where a column's value is. With no path, it is what the star stands for. */
     private record Field(int column, @Nullable Path path) {}
 
+    /**
+     * A row that is yet to be read.
+     *
+     * @param item the index of its item, in an array at the top
+     * @param each what the star stands for
+     */
+    record Row(int item, JsonNode document, String each) {}
+
     private final List<Field> fields = new ArrayList<>();
     private final List<Path> conditions;
     private final List<Path> starred;
+    private final List<Path> paths;
     private final boolean indexesTop;
 
     /** @param columns the stream's, with null for those that the payload does not fill */
@@ -88,8 +92,7 @@ final class MappedJson {
             }
         }
         conditions = mapping.when().stream().map(Path::of).toList();
-        List<Path> paths = Stream.concat(
-                        conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
+        paths = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
                 .toList();
         starred = paths.stream().filter(path -> path.stem != null).toList();
         // An array has no named members, so beside a name, digits are a name too.
@@ -97,64 +100,59 @@ final class MappedJson {
                 && paths.stream().map(Path::text).allMatch(INDEX_FIRST.asMatchPredicate());
     }
 
-    /** The objects of a text that holds any number of them, or arrays of them. */
-    static List<JsonNode> parse(byte[] text) {
-        List<JsonNode> documents = new ArrayList<>(1);
-        try (JsonParser parser = JSON.createParser(text)) {
-            while (parser.nextToken() != null) {
-                documents.add(tree(parser));
-            }
-        } catch (JacksonException e) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST, "the payload is not valid JSON: " + e.getOriginalMessage());
-        }
-        return documents;
-    }
-
-    /** Numbers stay as they were written, for the same rules as in any other text. The parser limits the depth. */
-    private static JsonNode tree(JsonParser parser) {
-        return switch (parser.currentToken()) {
-            case START_OBJECT -> {
-                ObjectNode members = JSON.createObjectNode();
-                for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                    parser.nextToken();
-                    members.set(name, tree(parser));
-                }
-                yield members;
-            }
-            case START_ARRAY -> {
-                ArrayNode items = JSON.createArrayNode();
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    items.add(tree(parser));
-                }
-                yield items;
-            }
-            case VALUE_NULL -> JSON.nullNode();
-            case VALUE_TRUE, VALUE_FALSE -> JSON.booleanNode(parser.getBooleanValue());
-            default -> JSON.stringNode(parser.getString());
-        };
-    }
-
-    /** Otherwise each item of an array at the top is read as a message of its own. */
-    boolean readsWholeArrays() {
-        return indexesTop;
-    }
-
     boolean hasConditions() {
         return !conditions.isEmpty();
     }
 
-    boolean fits(JsonNode document) {
-        return conditions.isEmpty() || rowsOf(document).findAny().isPresent();
+    /** Gives the rows that this mapping reads from the items that are not taken yet, and marks those items. */
+    List<Row> take(JsonNode document, List<JsonNode> items, BitSet taken) {
+        if (document.isArray() && indexesTop) {
+            return takeByIndex(document, taken);
+        }
+        List<Row> rows = new ArrayList<>();
+        for (int item = taken.nextClearBit(0); item < items.size(); item = taken.nextClearBit(item + 1)) {
+            List<String> found = rowsOf(items.get(item)).toList();
+            for (String each : found) {
+                rows.add(new Row(item, items.get(item), each));
+            }
+            taken.set(item, !found.isEmpty() || !hasConditions());
+        }
+        return rows;
     }
 
-    /** Adds up to so many rows. */
-    void read(JsonNode document, RowBuilder rows, int maxRows) {
-        rowsOf(document).limit(maxRows).forEach(each -> {
-            rows.begin(rows.rows() + 1L);
-            fields.forEach(field -> fill(rows, field, document, each));
-            rows.end();
-        });
+    /** A leading star takes the items that give rows, and those that they read. With none, the items are one row's fields. */
+    private List<Row> takeByIndex(JsonNode array, BitSet taken) {
+        BitSet named = new BitSet();
+        paths.stream()
+                .mapToInt(path -> path.before.getMatchingIndex())
+                .filter(array::has)
+                .forEach(named::set);
+        boolean byItem = paths.stream().anyMatch(Path::startsWithStar);
+        if (!byItem && (named.intersects(taken) || (!array.isEmpty() && taken.cardinality() == array.size()))) {
+            return List.of();
+        }
+        List<Row> rows = rowsOf(array)
+                .map(each -> new Row(byItem ? itemOf(each, array) : 0, array, each))
+                .filter(row -> !(byItem && taken.get(row.item)))
+                .toList();
+        if (!rows.isEmpty() || !hasConditions()) {
+            taken.or(named);
+            rows.forEach(row -> taken.set(row.item));
+            taken.set(0, byItem ? 0 : array.size());
+        }
+        return rows;
+    }
+
+    /** Another star may have found what is no index of the array. Such a row comes last. */
+    private static int itemOf(String each, JsonNode array) {
+        int index = JsonPointer.empty().appendProperty(each).getMatchingIndex();
+        return array.has(index) ? index : array.size();
+    }
+
+    void read(Row row, RowBuilder rows) {
+        rows.begin(rows.rows() + 1L);
+        fields.forEach(field -> fill(rows, field, row.document, row.each));
+        rows.end();
     }
 
     /** What the star stands for in each row. */
@@ -177,7 +175,7 @@ final class MappedJson {
 
     private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {
         if (field.path == null) {
-            fill(rows, field.column, "", JSON.stringNode(each));
+            fill(rows, field.column, "", StringNode.valueOf(each));
         } else {
             fill(rows, field.column, field.path.text, field.path.find(document, each));
         }
@@ -197,6 +195,8 @@ final class MappedJson {
             char[] text = value.asString().toCharArray();
             int from = RowBuilder.skipSpaces(text, 0, text.length);
             rows.set(column, text, from, RowBuilder.trimSpaces(text, from, text.length));
+        } else if (DeviceJson.flawOf(value) != null) {
+            rows.refuse(column, source + " " + DeviceJson.flawOf(value));
         } else {
             rows.refuse(
                     column, source + (isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));

@@ -6,10 +6,13 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,9 @@ import tools.jackson.databind.JsonNode;
 public final class MessageReader {
     /** The rows that are read in one way, and the place of each among those of the whole message. */
     private record Part(RowBuilder rows, List<Integer> places) {}
+
+    /** A row, and the mapping that reads it, if any. */
+    private record Found(@Nullable MappedMessages mapping, MappedJson.Row row) {}
 
     private final StreamSchema schema;
     private final List<MappedMessages> forJson;
@@ -45,7 +51,8 @@ public final class MessageReader {
     }
 
     /** Up to so many rows; null if nothing takes the payload. It may be called once. */
-    public @Nullable MessageRows read(byte[] payload, int maxRows) throws IOException {
+    public @Nullable MessageRows read(byte[] sent, int maxRows) throws IOException {
+        byte[] payload = withoutFinalNuls(sent);
         boolean jsonTakesAll =
                 forJson.stream().anyMatch(mapping -> !mapping.json().hasConditions());
         // Another reader would pass over the mappings, and could find other values in it.
@@ -53,7 +60,7 @@ public final class MessageReader {
                 && (opensAsJson(payload) || (forCsv == null && ownFormat == TextReader.Format.NDJSON));
         List<JsonNode> documents = List.of();
         try {
-            documents = forJson.isEmpty() ? documents : MappedJson.parse(payload);
+            documents = forJson.isEmpty() ? documents : DeviceJson.parse(payload);
         } catch (SuretyException notJson) {
             if (jsonTakesAll || meantAsJson) {
                 throw notJson;
@@ -73,54 +80,56 @@ public final class MessageReader {
                         TextReader.ofMessage(ownFormat, payload, schema).read(maxRows), needTime);
     }
 
+    /** A program in C may send its string's final NUL, or the rest of its buffer. Text with NULs inside may be UTF-16. */
+    private static byte[] withoutFinalNuls(byte[] payload) {
+        int end = payload.length;
+        while (end > 0 && payload[end - 1] == 0) {
+            end--;
+        }
+        return end == payload.length || IntStream.range(0, end).anyMatch(at -> payload[at] == 0)
+                ? payload
+                : Arrays.copyOf(payload, end);
+    }
+
     /** Such a payload may be a damaged reading. Any other, such as `Online`, just fits no condition. */
     private static boolean opensAsJson(byte[] payload) {
         String text = Decoding.message(payload).stripLeading();
         return text.startsWith("{") || text.startsWith("[");
     }
 
+    /** Each item goes to the first mapping that reads it. Anything but an array is its own one item. */
     private void readDocument(JsonNode document, int maxRows) {
+        List<JsonNode> items = document.isArray() ? document.valueStream().toList() : List.of(document);
+        BitSet taken = new BitSet();
+        List<Found> found = new ArrayList<>();
         for (MappedMessages mapping : forJson) {
-            MappedJson json = mapping.json();
-            if (!document.isArray() || json.readsWholeArrays()) {
-                if (json.fits(document)) {
-                    add(mapping, document, maxRows);
-                    return;
-                }
-            } else if (document.valueStream().anyMatch(json::fits)) {
-                document.forEach(item -> readItem(item, maxRows));
-                return;
+            mapping.json().take(document, items, taken).forEach(row -> found.add(new Found(mapping, row)));
+        }
+        // On a device's topic the rest are statuses. On the stream's own, everything gets a verdict.
+        for (int item = 0; ownFormat != null && item < items.size(); item++) {
+            if (!taken.get(item)) {
+                found.add(new Found(null, new MappedJson.Row(item, items.get(item), "")));
             }
         }
-        if (document.isArray()) {
-            document.forEach(item -> addUnmapped(item, maxRows));
-        } else {
-            addUnmapped(document, maxRows);
+        found.sort(Comparator.comparingInt(each -> each.row.item()));
+        for (Found each : found.subList(0, Math.min(found.size(), maxRows - rows))) {
+            if (each.mapping == null) {
+                addUnmapped(each.row.document());
+            } else {
+                add(each.mapping, each.row);
+            }
         }
     }
 
-    private void readItem(JsonNode item, int maxRows) {
-        forJson.stream()
-                .filter(mapping ->
-                        !mapping.json().readsWholeArrays() && mapping.json().fits(item))
-                .findFirst()
-                .ifPresentOrElse(mapping -> add(mapping, item, maxRows), () -> addUnmapped(item, maxRows));
-    }
-
-    private void add(MappedMessages mapping, JsonNode document, int maxRows) {
+    private void add(MappedMessages mapping, MappedJson.Row row) {
         Part part = parts.computeIfAbsent(mapping, _ -> new Part(mapping.newRows(topic), new ArrayList<>()));
-        mapping.json().read(document, part.rows, maxRows - rows);
-        while (part.places.size() < part.rows.rows()) {
-            needTime.set(rows, mapping.arrivalTime());
-            part.places.add(rows++);
-        }
+        mapping.json().read(row, part.rows);
+        needTime.set(rows, mapping.arrivalTime());
+        part.places.add(rows++);
     }
 
-    /** On a device's topic it is a status. On the stream's own, everything is meant as a reading and gets a verdict. */
-    private void addUnmapped(JsonNode item, int maxRows) {
-        if (ownFormat == null || rows >= maxRows) {
-            return;
-        } else if (unmapped == null) {
+    private void addUnmapped(JsonNode item) {
+        if (unmapped == null) {
             unmapped = new Part(new RowBuilder(schema, TextOptions.DEFAULTS, 0), new ArrayList<>());
         }
         unmapped.places.add(rows++);
