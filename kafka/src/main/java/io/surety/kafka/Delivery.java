@@ -65,12 +65,7 @@ final class Delivery {
     /** The letters that have been started, and are not known to be written. */
     private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
-    Delivery(
-            Collection<SinkRecord> given,
-            StreamSchema schema,
-            TextReader.Format format,
-            Offsets offsets,
-            Sender sender) {
+    Delivery(Collection<SinkRecord> given, StreamSchema schema, RecordText.Form form, Offsets offsets, Sender sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
@@ -84,7 +79,7 @@ final class Delivery {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
             } else if (record.value() != null) {
                 // A tombstone is no reading.
-                read(index, format);
+                read(index, form);
             }
         }
         verdicts = send();
@@ -236,16 +231,18 @@ final class Delivery {
         return true;
     }
 
-    private void read(int index, TextReader.Format format) {
+    private void read(int index, RecordText.Form form) {
         try {
-            RecordText text = RecordText.of(records.get(index).value(), format);
+            Defaults defaults = new Defaults(records.get(index), form.nullsAreKept());
+            RecordText text = RecordText.of(records.get(index).value(), form.format(), defaults);
             bytes += text.bytes().length;
             Chunk chunk = TextReader.ofMessage(text.format(), text.bytes(), readings.schema())
                     .read(Integer.MAX_VALUE);
             if (chunk.rows() == 0) {
                 refuse(index, "invalid: the value holds no reading");
             }
-            chunk.invalid().forEach(run -> refuse(index, run.first(), Verdict.INVALID, run.detail()));
+            chunk.invalid()
+                    .forEach(run -> refuse(index, run.first(), Verdict.INVALID, run.detail() + defaults.remark()));
             int size = readings.size() + chunk.readings().size();
             if (size > recordOf.length) {
                 recordOf = Arrays.copyOf(recordOf, 2 * size);

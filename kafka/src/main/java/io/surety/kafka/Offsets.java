@@ -39,6 +39,9 @@ final class Offsets {
     private final Map<TopicPartition, Long> finished = new HashMap<>();
     private final Map<TopicPartition, NavigableSet<Long>> noted = new HashMap<>();
 
+    /** Whether the last commit failed, or had to leave out a deleted topic. */
+    private boolean topicsInDoubt;
+
     /** @param consumer the task's own; with none, nothing is noted */
     Offsets(@Nullable Consumer<?, ?> consumer) {
         if (consumer != null && !usesClassicProtocol(consumer)) {
@@ -116,14 +119,45 @@ final class Offsets {
 
     /** Whether no other task has taken over a partition of which this one holds records. A broker would refuse its commit. */
     boolean proveOwnership() {
-        return consumer == null || (!finished.isEmpty() && commit(consumer, finished.keySet()));
+        if (consumer == null) {
+            return true;
+        }
+        Set<TopicPartition> live = topicsInDoubt ? existing(consumer, finished.keySet()) : finished.keySet();
+        boolean proven = !live.isEmpty() && commit(consumer, live);
+        topicsInDoubt = !proven || live.size() < finished.size();
+        return proven;
+    }
+
+    /**
+     * What Connect is to commit of these partitions. Given any offset it commits them all, and at a rebalance it tries a
+     * deleted topic's for a minute, in which it reads nothing. So beside a deleted topic the rest are committed here.
+     */
+    Map<TopicPartition, OffsetAndMetadata> offer(Set<TopicPartition> partitions) {
+        if (consumer != null) {
+            Set<TopicPartition> live = existing(consumer, partitions);
+            if (live.size() < partitions.size()) {
+                var _ = commit(consumer, live);
+                return Map.of();
+            }
+        }
+        return committable(partitions);
+    }
+
+    /** All of them, if Kafka does not say. It lists every topic, since asking for one by name may create it. */
+    private static Set<TopicPartition> existing(Consumer<?, ?> member, Set<TopicPartition> partitions) {
+        Set<TopicPartition> live = new HashSet<>(partitions);
+        var _ = attempt(member, () -> {
+            Set<String> topics = member.listTopics(PATIENCE).keySet();
+            live.removeIf(partition -> !topics.contains(partition.topic()));
+        });
+        return live;
     }
 
     private boolean commit(Consumer<?, ?> member, Collection<TopicPartition> partitions) {
         return attempt(member, () -> member.commitSync(committable(partitions), PATIENCE));
     }
 
-    /** The first record that a task is given of a partition comes after all that is finished. */
+    /** A partition is read from its committed offset, and {@link Intake} keeps no record from before it was assigned. */
     void begin(TopicPartition partition, long offset) {
         finished.putIfAbsent(partition, offset);
     }

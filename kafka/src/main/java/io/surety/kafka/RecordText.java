@@ -5,49 +5,74 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextReader;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A record's value as text, whichever converter made it, so that one set of rules reads them all. */
 record RecordText(TextReader.Format format, byte[] bytes) {
-    /** @param format of a value that is already text */
-    static RecordText of(Object value, TextReader.Format format) {
+    /**
+     * What a connector's settings say of its values.
+     *
+     * @param format of those that are already text
+     * @param nullsAreKept whether no converter or transform puts a schema's default for a null
+     */
+    record Form(TextReader.Format format, boolean nullsAreKept) {}
+
+    static RecordText of(Object value, TextReader.Format format, Defaults defaults) {
         try {
             return switch (value) {
                 case byte[] bytes -> new RecordText(format, bytes);
                 case String text -> new RecordText(format, text.getBytes(UTF_8));
                 default ->
-                    new RecordText(TextReader.Format.NDJSON, JsonMapper.shared().writeValueAsBytes(plain(value)));
+                    new RecordText(
+                            TextReader.Format.NDJSON,
+                            JsonMapper.shared().writeValueAsBytes(plain(value, JsonPointer::empty, defaults)));
             };
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the value has no JSON form: " + e.getOriginalMessage());
         }
     }
 
-    private static @Nullable Object plain(@Nullable Object value) {
+    private static @Nullable Object plain(@Nullable Object value, Supplier<JsonPointer> place, Defaults defaults) {
         return switch (value) {
             case Struct struct -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
                 for (Field field : struct.schema().fields()) {
+                    Supplier<JsonPointer> inner = () -> place.get().appendProperty(field.name());
+                    Object given = struct.getWithoutDefault(field.name());
                     // A schema's default would pass for a value that was measured.
-                    fields.put(field.name(), plain(struct.getWithoutDefault(field.name())));
+                    boolean filledIn = given != null
+                            && given.equals(field.schema().defaultValue())
+                            && !defaults.wasSent(inner.get());
+                    fields.put(field.name(), filledIn ? null : plain(given, inner, defaults));
                 }
                 yield fields;
             }
             case Map<?, ?> map -> {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
-                map.forEach((key, each) -> entries.put(String.valueOf(key), plain(each)));
+                map.forEach((key, each) -> entries.put(
+                        String.valueOf(key),
+                        plain(each, () -> place.get().appendProperty(String.valueOf(key)), defaults)));
                 yield entries;
             }
-            case List<?> list ->
-                list.stream().<@Nullable Object>map(RecordText::plain).toList();
+            case List<?> list -> {
+                List<@Nullable Object> items = new ArrayList<>();
+                for (Object each : list) {
+                    int index = items.size();
+                    items.add(plain(each, () -> place.get().appendIndex(index), defaults));
+                }
+                yield items;
+            }
             // As a number, it would be read in the stream's time_unit.
             case Date time -> time.toInstant().toString();
             case null, default -> value;

@@ -42,9 +42,11 @@ final class Settings {
     private static final String RECORD_BYTES = "surety.record.bytes";
 
     private final AbstractConfig values;
+    private final boolean nullsAreKept;
 
     Settings(ConfigDef definition, Map<String, String> given) {
         values = new AbstractConfig(definition, given, false);
+        nullsAreKept = Defaults.nullsAreKept(given);
     }
 
     static ConfigDef ofSink() {
@@ -131,8 +133,10 @@ final class Settings {
         return values.getString(STREAM);
     }
 
-    TextReader.Format format() {
-        return values.getString(FORMAT).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON;
+    RecordText.Form form() {
+        return new RecordText.Form(
+                values.getString(FORMAT).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON,
+                nullsAreKept);
     }
 
     String task() {

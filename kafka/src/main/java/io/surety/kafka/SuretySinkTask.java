@@ -31,7 +31,7 @@ public final class SuretySinkTask extends SinkTask {
 
     private static final long REVISIT_MS = 100;
 
-    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Backlog backlog) {}
+    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, Backlog backlog) {}
 
     private @Nullable Started started;
     private @Nullable SuretyClient client;
@@ -57,6 +57,7 @@ public final class SuretySinkTask extends SinkTask {
                 settings,
                 settings.cluster(),
                 offsets,
+                new Intake(context),
                 new Backlog(
                         new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
                         offsets,
@@ -68,30 +69,40 @@ public final class SuretySinkTask extends SinkTask {
     @Override
     public void put(Collection<SinkRecord> records) {
         Started task = Objects.requireNonNull(started);
+        task.intake().add(records);
         // An idle topic would otherwise leave refusals and failures unseen until the next commit.
-        if (writer == null || !records.isEmpty() || !task.backlog().isEmpty()) {
+        if (!task.intake().isEmpty() || !task.backlog().isEmpty()) {
             context.timeout(REVISIT_MS);
         }
+        try {
+            deliver(task);
+        } catch (RetriableException wait) {
+            task.intake().pause(String.valueOf(wait.getMessage()));
+            context.timeout(REVISIT_MS);
+        }
+    }
+
+    private void deliver(Started task) {
         if (writer == null) {
             writer = connect(task);
         }
         if (!task.offsets().load()) {
-            context.timeout(REVISIT_MS);
             throw new RetriableException("waiting for Kafka to give the committed offsets");
         }
-        boolean room = records.isEmpty()
+        boolean room = task.intake().isEmpty()
                 ? task.backlog().shrinkTo(Long.MAX_VALUE, PATIENCE)
                 : task.backlog().makeRoom(PATIENCE);
         task.backlog().throwAnyFailure();
         if (!room) {
             throw new RetriableException("waiting for earlier readings' verdicts, or for a manual clock to be set");
         }
+        List<SinkRecord> records = task.intake().take();
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
                             records,
                             writer.writer().schema(),
-                            task.settings().format(),
+                            task.settings().form(),
                             task.offsets(),
                             Sender.of(writer)));
         }
@@ -102,14 +113,19 @@ public final class SuretySinkTask extends SinkTask {
         Started task = Objects.requireNonNull(started);
         // Waiting lets a task that stops or loses partitions leave nothing to be read twice.
         task.backlog().shrinkTo(0, PATIENCE);
-        return task.offsets().load() ? task.offsets().committable(read.keySet()) : Map.of();
+        return task.offsets().load() ? task.offsets().offer(read.keySet()) : Map.of();
+    }
+
+    @Override
+    public void open(Collection<TopicPartition> partitions) {
+        Objects.requireNonNull(started).intake().steer(partitions);
     }
 
     @Override
     public void close(Collection<TopicPartition> partitions) {
-        Objects.requireNonNull(started)
-                .backlog()
-                .revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
+        Started task = Objects.requireNonNull(started);
+        task.intake().revoke(partitions);
+        task.backlog().revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
     }
 
     @Override
@@ -148,7 +164,9 @@ public final class SuretySinkTask extends SinkTask {
             client = SuretyClient.connect(ingestAddresses(task.cluster()), options);
             return client.leasedWriter(task.settings().stream());
         } catch (SuretyException e) {
-            throw e.code().retryable() ? new RetriableException(e.detail(), e) : new ConnectException(e.detail(), e);
+            throw e.code().retryable()
+                    ? new RetriableException("waiting for Surety: " + e.detail(), e)
+                    : new ConnectException(e.detail(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ConnectException(e);

@@ -61,6 +61,7 @@ class BacklogTest {
             10_000,
             600_000);
     private static final TopicPartition PARTITION = new TopicPartition("readings", 0);
+    private static final RecordText.Form JSON = new RecordText.Form(TextReader.Format.NDJSON, false);
     private static final String GOOD = "{\"ts\":1,\"home\":7,\"load\":2.5}";
 
     private final List<ReadingBatch> batches = new CopyOnWriteArrayList<>();
@@ -80,6 +81,9 @@ class BacklogTest {
         public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> given, Duration patience) {
             if (commitFailure != null) {
                 throw commitFailure;
+            }
+            if (!given.keySet().stream().map(TopicPartition::topic).allMatch(listTopics()::containsKey)) {
+                throw new TimeoutException("a consumer goes on trying a deleted topic");
             }
             inKafka.putAll(given);
         }
@@ -115,6 +119,7 @@ class BacklogTest {
     @BeforeEach
     void restart() {
         consumer.assign(List.of(PARTITION));
+        consumer.updatePartitions(PARTITION.topic(), List.of());
         offsets = new Offsets(consumer);
         assertThat(offsets.load()).isTrue();
         backlog = new Backlog(new DeadLetters(this::report, true), offsets, () -> commitsRequested++);
@@ -137,7 +142,7 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, schema, format, offsets, sender));
+        backlog.add(new Delivery(records, schema, new RecordText.Form(format, false), offsets, sender));
     }
 
     private void revoke(TopicPartition partition) {
@@ -173,6 +178,21 @@ class BacklogTest {
         deadLettersWritten.complete(null);
         assertThat(committed()).isEqualTo(5);
         assertThat(refused).isEqualTo(Map.of(3L, "late (row 1): closed"));
+    }
+
+    @Test
+    void aDeletedTopicIsLeftOutOfCommits() {
+        TopicPartition deleted = new TopicPartition("deleted", 0);
+        offsets.finish(PARTITION, 3);
+        offsets.finish(deleted, 5);
+        assertThat(offsets.offer(Set.of(PARTITION))).containsOnlyKeys(PARTITION);
+        assertThat(offsets.offer(Set.of(PARTITION, deleted))).isEmpty();
+        assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(3)));
+        assertThat(List.of(offsets.proveOwnership(), offsets.proveOwnership(), offsets.proveOwnership()))
+                .containsExactly(false, true, true);
+        // An empty commit would prove nothing.
+        offsets.revoke(List.of(PARTITION));
+        assertThat(offsets.proveOwnership()).isFalse();
     }
 
     @Test
@@ -365,7 +385,7 @@ class BacklogTest {
         put(GOOD);
         judgeLast(Verdict.LATE);
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 0);
-        backlog.add(new Delivery(List.of(other), schema, TextReader.Format.NDJSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other), schema, JSON, offsets, sender));
         judgeLast(Verdict.FUTURE);
         assertThat(committed()).isZero();
         assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(0, "future 0")));
@@ -376,7 +396,7 @@ class BacklogTest {
     void aSharedNoteLeavesOutRecordsFromBeforeAPartitionCameBack() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 7);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, TextReader.Format.NDJSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
         judgeLast(Verdict.FUTURE, Verdict.FUTURE);
         commitFailure = new CommitFailedException();
         committed();
@@ -435,7 +455,7 @@ class BacklogTest {
     void itsOtherPartitionsRecordsAreSentAgainInOrder() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD.replace("7", "8"), 0);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, TextReader.Format.NDJSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
         put(GOOD, GOOD);
 
         revoke(new TopicPartition("readings", 1));

@@ -1,0 +1,98 @@
+package io.surety.kafka;
+
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * Tells whether a value that equals its schema's default was sent. JsonConverter and Connect's transforms put the default
+ * for a null unless told not to, and a task cannot see its worker's settings. So the record's own JSON decides.
+ */
+final class Defaults {
+    private static final String SETTING = "replace.null.with.default";
+
+    private final SinkRecord record;
+    private final boolean nullsAreKept;
+    private @Nullable JsonPointer unsent;
+    private @Nullable JsonNode original;
+    private boolean lacksNothing;
+
+    Defaults(SinkRecord record, boolean nullsAreKept) {
+        this.record = record;
+        this.nullsAreKept = nullsAreKept;
+    }
+
+    /** Whether a connector's settings tell its converter and every transform to leave nulls alone. */
+    static boolean nullsAreKept(Map<String, String> settings) {
+        Stream<String> transforms = Stream.of(
+                        settings.getOrDefault("transforms", "").split(",", -1))
+                .filter(name -> !name.isBlank())
+                .map(name -> "transforms." + name.strip());
+        // Connect ignores a connector's settings for a converter that it does not name.
+        return settings.containsKey("value.converter")
+                && Stream.concat(Stream.of("value.converter"), transforms)
+                        .allMatch(stage -> "false".equalsIgnoreCase(settings.get(stage + "." + SETTING)));
+    }
+
+    /** For a field whose value equals its default. */
+    boolean wasSent(JsonPointer field) {
+        if (nullsAreKept) {
+            return true;
+        }
+        if (original == null) {
+            JsonNode whole = parse(Originals.valueOf(record));
+            boolean hasSchema = whole.has("schema") && whole.has("payload");
+            original = hasSchema ? whole.path("payload") : whole;
+            // A transform may have moved or renamed the field, which matters only if some default was put in.
+            lacksNothing = !whole.isContainer() || (hasSchema && !needsDefault(whole.path("schema"), original));
+        }
+        boolean sent = lacksNothing || isPresent(original.at(field));
+        if (!sent) {
+            unsent = field;
+        }
+        return sent;
+    }
+
+    /** To follow a refusal's detail. Empty unless some value was taken for a null. */
+    String remark() {
+        return unsent == null
+                ? ""
+                : "; the record has no value at " + unsent + ", and a schema's default does not count. If a"
+                        + " transform moved it there, set " + SETTING + "=false for the converter and each transform";
+    }
+
+    private static JsonNode parse(byte @Nullable [] bytes) {
+        try {
+            return bytes == null
+                    ? MissingNode.getInstance()
+                    : JsonMapper.shared().readTree(bytes);
+        } catch (JacksonException _) {
+            // Only its converter can read it.
+            return MissingNode.getInstance();
+        }
+    }
+
+    /** The schema is in JsonConverter's form. */
+    private static boolean needsDefault(JsonNode schema, JsonNode value) {
+        if (!isPresent(value)) {
+            return schema.hasNonNull("default");
+        }
+        JsonNode each = schema.has("items") ? schema.path("items") : schema.path("values");
+        return each.isObject()
+                ? value.valueStream().anyMatch(item -> needsDefault(each, item))
+                : schema.path("fields")
+                        .valueStream()
+                        .anyMatch(field -> needsDefault(
+                                field, value.path(field.path("field").asString())));
+    }
+
+    private static boolean isPresent(JsonNode value) {
+        return !value.isNull() && !value.isMissingNode();
+    }
+}

@@ -1,0 +1,278 @@
+package io.surety.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.client.ClusterApi;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Where Connect's own ways could lose or falsify a reading. Each test gives one name to its topic, connector, stream and
+ * task. kafka/kill-tests runs it.
+ */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SinkIT {
+    private static final long SECOND = 1_800_000_000;
+    private static final String MANIFEST = """
+            streams:
+              NAME: {columns: {ts: TIMESTAMP, home: BIGINT, load: BIGINT}, time: ts, key: [home], lateness: 1s, clock: manual, partitions: 1}
+            tasks:
+              NAME_total:
+                sql: SELECT COUNT(*) AS n, SUM(home) AS homes FROM TUMBLE(TABLE NAME, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_end
+                contract: {quality: exact, ceiling: 6s}
+            """;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static Deployment deployment;
+    private static ClusterApi cluster;
+    private static Admin admin;
+    private static KafkaProducer<String, String> producer;
+
+    @BeforeAll
+    static void start() throws Exception {
+        deployment = new Deployment(dir);
+        cluster = deployment.start();
+        Map<String, Object> broker = Map.of("bootstrap.servers", Deployment.BROKER);
+        admin = Admin.create(broker);
+        producer = new KafkaProducer<>(broker, new StringSerializer(), new StringSerializer());
+    }
+
+    @AfterAll
+    static void stop() {
+        if (producer != null) {
+            producer.close(Duration.ZERO);
+            admin.close(Duration.ZERO);
+        }
+        deployment.close();
+    }
+
+    /** Until the clock is set, the first poll's records wait for verdicts, and the second's for room. */
+    @Test
+    void recordsThatWaitThroughARebalanceCountThoughATransformRenamesTheirTopic() throws Exception {
+        declare("renamed");
+        send("renamed", null, readings(20));
+        connect(
+                "renamed",
+                Map.of(
+                        "consumer.override.max.poll.records", "10",
+                        "transforms", "r",
+                        "transforms.r.type", "org.apache.kafka.connect.transforms.RegexRouter",
+                        "transforms.r.regex", "(.*)",
+                        "transforms.r.replacement", "site-$1"));
+        awaitLog("waiting for earlier readings");
+        admin.createPartitions(Map.of("renamed", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        awaitLog("renamed-1 to position");
+        deployment.rest("POST", "/connectors/renamed/tasks/0/restart", null);
+
+        assertThat(committed("renamed")).isZero();
+        cluster.advanceClock("renamed", SECOND * 1000);
+        assertThat(totalOnceCommitted("renamed", 20)).isEqualTo("[[20,190]]");
+    }
+
+    /** The converter is the worker's JsonConverter, whose settings a task cannot see. */
+    @Test
+    void aSchemasDefaultIsNoReadingButAnEqualValueIs() throws Exception {
+        String value = """
+                {"schema": {"type": "struct", "fields": [{"field": "ts", "type": "int64"}, {"field": "home", "type": "int64"},
+                  {"field": "load", "type": "int64", "optional": true, "default": 0}]},
+                 "payload": {"ts": 1800000000, FIELDS}}""";
+        List<String> values = List.of(
+                value.replace("FIELDS", "\"home\": 1, \"load\": null"),
+                value.replace("FIELDS", "\"home\": 2"),
+                value.replace("FIELDS", "\"home\": 4, \"load\": 0"),
+                value.replace("FIELDS", "\"home\": 8, \"load\": 41"));
+        declare("defaulted");
+        cluster.advanceClock("defaulted", SECOND * 1000);
+        send("defaulted", null, values);
+        Map<String, String> settings = settings("defaulted");
+        settings.remove("value.converter");
+        create("defaulted", settings);
+
+        assertThat(totalOnceCommitted("defaulted", 4)).isEqualTo("[[2,12]]");
+        assertThat(letters("defaulted", 2)).extracting(ConsumerRecord::value).hasSameElementsAs(values.subList(0, 2));
+    }
+
+    @Test
+    void theDeadLetterOfAnOldRecordIsNew() throws Exception {
+        long beganMs = System.currentTimeMillis();
+        long oldMs = beganMs - Duration.ofDays(30).toMillis();
+        declare("history");
+        send("history", oldMs, List.of("nonsense"));
+        connect("history", Map.of());
+
+        ConsumerRecord<String, String> letter = letters("history", 1).getFirst();
+        assertThat(letter.timestamp()).isGreaterThanOrEqualTo(beganMs);
+        assertThat(letter.value()).isEqualTo("nonsense");
+        assertThat(letter.headers().lastHeader("surety.timestamp").value())
+                .asString(UTF_8)
+                .isEqualTo("" + oldMs);
+        assertThat(letter.headers().lastHeader("__connect.errors.offset").value())
+                .asString(UTF_8)
+                .isEqualTo("0");
+    }
+
+    /** The consumer's patience is an hour for the usual minute, so that a stall fails whatever the machine's speed. */
+    @Test
+    void aDeletedTopicHoldsUpNoOther() throws Exception {
+        declare("lasting");
+        createTopic("doomed");
+        cluster.advanceClock("lasting", SECOND * 1000);
+        connect(
+                "lasting",
+                Map.of(
+                        "topics",
+                        "",
+                        "topics.regex",
+                        "lasting|doomed",
+                        "consumer.override.default.api.timeout.ms",
+                        "3600000"));
+        send("doomed", null, readings(1));
+        send("lasting", null, readings(1));
+        deployment.await("the first commit", () -> committed("lasting") == 1);
+
+        // Records must be under way at the rebalance, or Connect has nothing to commit.
+        var _ = admin.deleteTopics(List.of("doomed"));
+        long sent = 1;
+        while (workerLog().lines().noneMatch(line -> line.contains("Revoke") && line.contains("doomed-0"))) {
+            send("lasting", null, readings(20));
+            sent += 20;
+        }
+        send("lasting", null, readings(21));
+        assertThat(totalOnceCommitted("lasting", sent + 21)).isEqualTo("[[21,210]]");
+    }
+
+    private static List<String> readings(int homes) {
+        return IntStream.range(0, homes)
+                .mapToObj(home -> "{\"ts\": " + SECOND + ", \"home\": " + home + ", \"load\": 1}")
+                .toList();
+    }
+
+    private static void declare(String name) throws Exception {
+        cluster.apply(MANIFEST.replace("NAME", name), false);
+        createTopic(name);
+        createTopic(name + "-refused");
+    }
+
+    private static void createTopic(String name) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
+                .all()
+                .get();
+    }
+
+    private static void send(String topic, Long timestampMs, List<String> values) throws Exception {
+        for (String value : values) {
+            producer.send(new ProducerRecord<>(topic, 0, timestampMs, null, value))
+                    .get();
+        }
+    }
+
+    private static Map<String, String> settings(String name) {
+        return new HashMap<>(Map.of(
+                "connector.class",
+                SuretySinkConnector.class.getName(),
+                "surety.urls",
+                String.join(",", Deployment.URLS),
+                "surety.ca.file",
+                deployment.secret("ca.pem").toString(),
+                "surety.token.file",
+                deployment.secret("ingest.token").toString(),
+                "surety.stream",
+                name,
+                "topics",
+                name,
+                "value.converter",
+                "org.apache.kafka.connect.converters.ByteArrayConverter",
+                "consumer.override.isolation.level",
+                "read_committed",
+                "errors.tolerance",
+                "all",
+                "errors.deadletterqueue.topic.name",
+                name + "-refused"));
+    }
+
+    private static void connect(String name, Map<String, String> further) throws Exception {
+        Map<String, String> settings = settings(name);
+        settings.put("consumer.override.metadata.max.age.ms", "500");
+        settings.putAll(further);
+        create(name, settings);
+    }
+
+    private static void create(String name, Map<String, String> settings) throws Exception {
+        deployment.await(
+                "connector " + name,
+                () -> deployment
+                                        .rest("PUT", "/connectors/" + name + "/config", settings)
+                                        .statusCode()
+                                / 100
+                        == 2);
+    }
+
+    private static String workerLog() throws Exception {
+        return Files.readString(dir.resolve("worker.log"), ISO_8859_1);
+    }
+
+    private static void awaitLog(String text) throws Exception {
+        deployment.await(text, () -> workerLog().contains(text));
+    }
+
+    private static long committed(String name) throws Exception {
+        OffsetAndMetadata offset = admin.listConsumerGroupOffsets("connect-" + name)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(name, 0));
+        return offset == null ? 0 : offset.offset();
+    }
+
+    /** The count of readings, and the sum of their homes. */
+    private static String totalOnceCommitted(String name, long offset) throws Exception {
+        deployment.await("offset " + offset + " of " + name, () -> committed(name) == offset);
+        cluster.advanceClock(name, (SECOND + 5) * 1000);
+        String result = cluster.get("/v1/tasks/" + name + "_total/results?limit=1&from=" + (SECOND + 1));
+        return JsonMapper.shared().readTree(result).path("rows").toString();
+    }
+
+    private static List<ConsumerRecord<String, String>> letters(String name, int count) throws Exception {
+        List<ConsumerRecord<String, String>> letters = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", Deployment.BROKER, "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(name + "-refused", 0)));
+            deployment.await("the dead letters", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(letters::add);
+                return letters.stream().map(ConsumerRecord::value).distinct().count() >= count;
+            });
+        }
+        return letters;
+    }
+}
