@@ -1,11 +1,11 @@
 package io.surety.cli;
 
 import io.surety.protocol.SuretyException;
+import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,11 +38,6 @@ import picocli.CommandLine.ScopeType;
             BenchMergeCommand.class,
         })
 public final class Main {
-    // From stat(2).
-    private static final int FILE_TYPE_BITS = 0xF000;
-    private static final int PIPE = 0x1000;
-    private static final int SOCKET = 0xC000;
-
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -56,22 +51,19 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        Output out = Output.of(FileDescriptor.out);
+        System.setOut(new PrintStream(out, true, System.out.charset()));
+        // A node's log is written by a thread that is interrupted at the end, which would close the channel.
+        if (arguments.length == 0 || !arguments[0].equals("node")) {
+            System.setErr(new PrintStream(Output.of(FileDescriptor.err), true, System.err.charset()));
+        }
         int status = commandLine().execute(arguments);
-        // A pipe fails only when its reader has had enough, as `head` does.
-        if (System.out.checkError() && !outputIsPipe()) {
-            System.err.println("surety: cannot write to standard output, so it is incomplete. Is the disk full?");
+        String loss = out.loss();
+        if (loss != null) {
+            System.err.println("surety: cannot write to standard output, so it is incomplete: " + loss);
             status = 1;
         }
         System.exit(status);
-    }
-
-    private static boolean outputIsPipe() {
-        try {
-            int type = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_BITS;
-            return type == PIPE || type == SOCKET;
-        } catch (IOException _) {
-            return false;
-        }
     }
 
     static CommandLine commandLine() {
