@@ -51,7 +51,7 @@ final class ResultsCommand implements Callable<Integer> {
             description = "Only share I, from 0, of N disjoint shares of the rows.")
     String share = "0/1";
 
-    @Option(names = "--skip-empty", description = "Leave out results with no rows.")
+    @Option(names = "--skip-empty", description = "Leave out results with no rows, unless they remove some.")
     boolean skipEmpty;
 
     @Option(names = "--show", paramLabel = "N", description = "Rows that a table shows of each result. Default: 20.")

@@ -32,6 +32,10 @@ record ResultQuery(
         return windowEnd > until || windowEnd == Long.MAX_VALUE;
     }
 
+    ResultQuery keepingEmpty() {
+        return new ResultQuery(task, until, limit, step, rows, key, false, share, credentials);
+    }
+
     URI uri(URI node, @Nullable String taskId, @Nullable Long from) {
         StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?progress=true&step=" + step);
         path.append("&rows=").append(rows.name().toLowerCase(Locale.ROOT));

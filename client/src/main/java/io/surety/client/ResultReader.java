@@ -104,7 +104,7 @@ final class ResultReader implements Runnable {
 
     /** Changes go on from the last result that was had, whose line is dropped. Only then can a node say what it withholds. */
     private void resume(URI node) throws IOException, InterruptedException {
-        Long last = query.rows() == Results.RowMode.CHANGES ? sequence.last() : null;
+        Long last = base();
         position = last == null ? sequence.next() : last;
         while (true) {
             try {
@@ -121,9 +121,19 @@ final class ResultReader implements Runnable {
         }
     }
 
+    /** The result that the program's next changes build on, if any. */
+    private @Nullable Long base() {
+        return query.rows() == Results.RowMode.CHANGES ? sequence.last() : null;
+    }
+
     private void follow(URI node) throws IOException, InterruptedException {
-        HttpURLConnection http = (HttpURLConnection)
-                query.uri(node, sequence.taskId(), position).toURL().openConnection(Proxy.NO_PROXY);
+        // A node that starts after the base does not know that the program holds rows, which an empty result removes.
+        Long base = base();
+        boolean oneResult = query.skipEmpty() && base != null && Objects.equals(position, query.after(base));
+        HttpURLConnection http = (HttpURLConnection) (oneResult ? query.keepingEmpty() : query)
+                .uri(node, sequence.taskId(), position)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
         if (http instanceof HttpsURLConnection https) {
             query.credentials().tls().ifPresent(tls -> {
                 https.setSSLSocketFactory(tls.getSocketFactory());
@@ -138,7 +148,7 @@ final class ResultReader implements Runnable {
                 InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
                 throw HttpFailures.ofReply(new String(body.readNBytes(1 << 16), UTF_8));
             }
-            readLines(new BufferedReader(new EndlessReader(http.getInputStream()), 1 << 16));
+            readLines(new BufferedReader(new EndlessReader(http.getInputStream()), 1 << 16), oneResult);
         } catch (SocketTimeoutException e) {
             fruitlessWaits++;
             throw e;
@@ -147,8 +157,8 @@ final class ResultReader implements Runnable {
         }
     }
 
-    /** Returns when the subscription is over or a result is overdue. A reply that is cut short throws. */
-    private void readLines(BufferedReader lines) throws IOException, InterruptedException {
+    /** Returns when the subscription is over, a result is overdue, or the one result has come. A reply that is cut short throws. */
+    private void readLines(BufferedReader lines, boolean oneResult) throws IOException, InterruptedException {
         boolean first = true;
         boolean opened = false;
         Long wanted = sequence.next();
@@ -165,6 +175,9 @@ final class ResultReader implements Runnable {
                 deadlineNs = advanced();
             } else if (!json.isEmpty()) {
                 takeResult(json, first);
+                if (oneResult) {
+                    return;
+                }
                 // A line that the program has had shows no progress, unless another connection is making some.
                 Long wantedBefore = wanted;
                 wanted = sequence.next();

@@ -31,12 +31,14 @@ class ResultReaderTest {
     private static final Duration LONG = Duration.ofHours(1);
 
     private final Queue<Consumer<PrintStream>> replies = new ConcurrentLinkedQueue<>();
+    private final Queue<String> requests = new ConcurrentLinkedQueue<>();
     private HttpServer node;
     private ResultSequence sequence;
 
     @BeforeEach
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            requests.add(exchange.getRequestURI().getQuery());
             exchange.sendResponseHeaders(200, 0);
             try (PrintStream body = new PrintStream(exchange.getResponseBody(), true, UTF_8)) {
                 (replies.size() > 1 ? replies.remove() : replies.element()).accept(body);
@@ -99,6 +101,22 @@ class ResultReaderTest {
         read(Duration.ofSeconds(1), LONG);
 
         assertThat(next()).contains(result(UNTIL));
+    }
+
+    @Test
+    void changesWhoseBaseIsGoneDoNotSkipTheResultAfterIt() throws InterruptedException {
+        replies.add(body -> body.print(progress(1) + "{\"window_end\":1,\"rows\":[[7]]}\n"));
+        replies.add(body -> body.print("{\"error\":\"gone\",\"detail\":\"no longer retained\"}\n"));
+        replies.add(body -> body.print(progress(2) + result(2) + "\n" + result(3) + "\n"));
+        replies.add(body -> body.print(progress(2) + progress(UNTIL + 1)));
+        ResultQuery changes = new ResultQuery(
+                "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, "", Credentials.NONE);
+        Thread.ofPlatform().daemon().start(new ResultReader(changes, sequence, LONG, LONG, 0, 1));
+
+        assertThat(next()).isPresent();
+        assertThat(sequence.take()).get().matches(line -> line.whole() && line.windowEnd() == 2);
+        assertThat(next()).isEmpty();
+        assertThat(requests).extracting(query -> query.contains("empty=skip")).containsExactly(true, true, false, true);
     }
 
     @Test

@@ -83,7 +83,7 @@ class SharedViewTest {
                                         .asString()
                                         .equals(query.key().get(column))))
                         .toList();
-                if (rows.isEmpty() && query.skipEmpty()) {
+                if (rows.isEmpty() && query.skipEmpty() && (query.rows() == ALL || known.isEmpty())) {
                     continue;
                 }
                 JsonNode line = given.next();

@@ -4,6 +4,7 @@ import static io.surety.api.ResultQuery.Rows.ALL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
@@ -43,6 +44,28 @@ class SkippedResultsTest {
         ResultQuery skipping = new ResultQuery(START + 1, START + 60, ALL, Long.MAX_VALUE, 1, List.of(), true);
         assertThat(withRows).hasSize(15);
         assertThat(Results.read(homes.cluster, 1, "t", skipping)).isEqualTo(withRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theLineThatRemovesTheLastRowsIsNotSkipped(int step) {
+        homes.windowSeconds = 1;
+        homes.apply(", clock: manual, ahead: 1h", Homes.task("t", COUNTS, ""));
+        advanceClock(START);
+        homes.send((START + 4) * 1000, 7, 1, homes.loads);
+        homes.send((START + 20) * 1000, 7, 1, homes.loads);
+        homes.run(1);
+        advanceClock(START + 100);
+        homes.run(2);
+
+        ResultQuery changes =
+                new ResultQuery(START + 1, START + 60, ResultQuery.Rows.CHANGES, Long.MAX_VALUE, step, List.of(), true);
+        assertThat(Results.read(homes.cluster, 1, "t", changes))
+                .extracting(
+                        line -> line.get("window_end").asLong() - START,
+                        line -> line.get("rows").size(),
+                        line -> line.path("removed").size())
+                .containsExactly(tuple(5L, 1, 0), tuple(5L + step, 0, 1), tuple(21L, 1, 0), tuple(21L + step, 0, 1));
     }
 
     @Test

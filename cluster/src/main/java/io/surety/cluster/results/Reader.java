@@ -27,6 +27,9 @@ final class Reader {
     /** Whether its view has published the result that it was last sent, and so knows what has changed since. */
     private boolean inStep;
 
+    /** Whether it was last sent rows, or told that some were withheld. It takes them to stand until its next line. */
+    private boolean holdsRows;
+
     private boolean waiting;
 
     /** {@code onChange} runs when it may have lines, or has lost its view. */
@@ -117,13 +120,15 @@ final class Reader {
     /** Takes the result that it {@link #wanted}. */
     void accept(ResultLines result) {
         Selection rows = Objects.requireNonNull(selection);
+        boolean skippable = query.skipEmpty() && rows.isEmpty() && result.isComplete();
         if (buildsOnLastSent() && !inStep) {
             startFrom(lastSent);
-        } else if (query.skipEmpty() && rows.isEmpty() && result.isComplete()) {
+        } else if (skippable && !holdsRows) {
             slides.skipTo(Math.max(result.windowEnd() + 1, result.nextChange()));
         } else {
             queue.add(lineOf(result, rows));
             startFrom(result.windowEnd());
+            holdsRows = wantsChanges() && !skippable;
             slides.countSent();
             onChange.run();
         }
