@@ -116,6 +116,23 @@ test("on a phone every contract's state and record are on the first screen", asy
   await phone.close();
 });
 
+test("on a small laptop the contracts fit, and a hold's deadline is on the first screen", async () => {
+  await page.setViewportSize({ width: 1024, height: 640 });
+  const held = { first: START, last: START + 9, until: START + 900, partitions: [0], cause: "its readings are missing" };
+  await page.route("**/v1/status*", async (route) => {
+    const status = await (await route.fetch()).text();
+    await route.fulfill({ body: status.replace('"clock":"wall"', `$&,"held":${JSON.stringify(held)}`).replaceAll('"held":null,', "") });
+  });
+  await page.goto(cluster.url);
+  await see("#tasks tr:last-child", "kept in the last week");
+  await rowOf("fleet_now").filter({ hasText: /within 1s[^]*lower it/ }).waitFor();
+  const deadline = await page.locator("#problems li", { hasText: /live holds 10 s.*14 Nov 2023.*23:28:20/ }).boundingBox();
+  assert.ok(deadline.y < 200);
+  const overflows = await page.locator("section.wide").evaluateAll((sections) => sections.map((each) => each.scrollWidth - each.clientWidth));
+  assert.deepEqual(overflows, [0, 0, 0]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("one task's rows and charts never stand under another's name", async () => {
   await page.goto(`${cluster.url}/#task=homes`);
   await see("#top", "3 of 3 rows");

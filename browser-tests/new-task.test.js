@@ -53,7 +53,16 @@ test("the chart shows the new task's value", () => see("#history figcaption", "x
 test("the rows are shown, though the column that they were sorted by is gone", () => see("#top td", /^60$/));
 
 test("the share of kept results beside it is its own", async () => {
-  await see("#record tr", /m\s*100%\s*10/);
-  await see("#tasks tr", "100% kept since it was added");
-  assert.equal(await page.locator("#tasks tr", { hasText: "in the last week" }).count(), 0);
+  await see("#record tr", /^m \(deleted\)\s*100%\s*5/);
+  await see("#record tr", /^m\s*100%\s*5/);
+  // Had the deleted task missed every ceiling, that would show in its own row alone.
+  await page.route("**/v1/record*", async (route) => {
+    const record = await (await route.fetch()).text();
+    await route.fulfill({ body: record.replace(/("deleted":true.*?"delayed":)0/, "$195") });
+  });
+  await page.reload();
+  await see("#record tr", /^m \(deleted\)\s*5%/);
+  await see("#tasks tr", "100% kept in the last week");
+  assert.equal(await page.locator("#record tbody tr").count(), 2);
+  await page.unrouteAll({ behavior: "wait" });
 });

@@ -10,4 +10,14 @@ Two smaller finds of that test went with it. A sorting column that the new task 
 
 **Tests.** `browser-tests/new-task.test.js`; all three failed before. Its first form passed on the old code: I had cut only the page's calls to `/v1`, so it moved to another node and reloaded. **Cost.** None.
 
-Left as docs/monitoring.md says: a node that dies takes its unreported refusals with it, and a deleted task's last two seconds may go uncounted. Neither touches a verdict or a result.
+## The guess was replaced
+
+That comparison set a record up to ten seconds old against fresh totals. Once the new task had counted more than the old record, the page showed the deleted task's share as its own. The record's table and `surety record` always added the two up.
+
+Every entry and account already carried its owner's id, so accounts are now kept by name and id, with the same bytes on disk. A tally has `id` and `deleted`, and the page looks its task up by id. Streams had the same mistake, and are kept likewise.
+My fear of replicas that disagree was real but small: one may have merged two namesakes in a snapshot of the old release, while another replays those entries and parts them. Nothing is decided from an account, and the living owner's totals are equal on both.
+What an old snapshot has merged cannot be parted, and shows under the last owner until it expires.
+
+**Cost.** A name can appear twice in `/v1/record`. The newest comes first, so a program that takes the first match gets the living task.
+
+Left as docs/monitoring.md then said: a node that dies takes its unreported refusals with it, and a deleted task's last two seconds may go uncounted. Neither touches a verdict or a result.

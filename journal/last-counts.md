@@ -25,5 +25,10 @@ Those that started later by the node's clock are now taken then (`b2bc75d8`). `R
 
 **Cost.** A batch with a refused reading is answered a forced write later, and up to 10 ms more if such batches follow closely. A deletion takes two more commits. There is a new file, `refusals`, and a longer report.
 
-**Still open.** An independent test restarted a node twelve times with no controller up, and the record got the refusals of the last eight runs. `RecordTest.refusalsOutliveALongerCrashLoop` is expected to fail.
-Adding the oldest run to the next would count some twice, and the other way round would hide new ones in a run that the record has passed. The node has to learn which runs are recorded, which no message tells it. That was not built.
+**Any crash loop.** An independent test restarted a node twelve times with no controller up, and the record got the refusals of the last eight runs: 80 of 120.
+Adding the oldest run to the next would count some twice, and the other way round would hide new ones in a run that the record has passed. Merging the runs that were never reported needs a forced write before each report, and an old disk would count them again.
+So the node is told. The record takes all earlier runs together with the present one. When a survey shows a node that still lists some, though its present run is committed, the controller names that run, and the node drops the rest.
+The limit of eight is gone, and the file's format is the same. I did not put the news in the survey's question, which is one message for all nodes and would have grown with their number.
+
+It costs one message for each restart. Until a controller hears the node, its file and its report grow by a run for each start: ten bytes if that refused nothing. Nothing bounds that but the loop's end.
+`RecordTest.refusalsOutliveALongerCrashLoop` counts 120, sees the file shrink, and counts 120 again after another restart.

@@ -18,3 +18,19 @@ so the test demands the true cause.
 **Tests.** `TrueLabelsTest`: `aBackfillHasNoCeilingsHoweverSoonItsStreamGoesLive`, `secondsThatWereCompleteAreNotPutDownToAnOutage` and `aControllerThatWasPausedBlamesNothingElse`. All failed before.
 
 **Commit.** `9d43271`.
+
+## Three more
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Two pauses within a minute were one incident, with the second's time. | The record merges causes that agree up to a semicolon, and the time came after it. | An interruption's start, and a takeover's time, come before it. Each is worked out once, since a time that wavered by a millisecond could split an incident. |
+| A task shown as `delayed` gave the reason for a later degraded result. | The status took the newest cause of either kind. | A delayed result's cause goes first. |
+| After a lost majority, the hold was worded as an outage of the meters. | A second is short either way, and the controller that saw the fault may be gone. | Every node keeps its `Absences`. One that covers half of the first held second's open time is named. The cause still starts with `outage`. |
+
+Changing how the record merges would have made old entries replay differently, so the causes changed instead. `Interruptions` also kept only the last, so a slow commit while catching up hid the pause before it. It keeps 64.
+
+For the hold, I first meant to read the record's node events. They come seconds late, and a cluster that was stopped whole leaves no "lost the majority". But when a majority is lost, every node was down, paused or cut off, and knows it.
+A node that was merely restarted during a real outage must not claim it, so a start counts only if the node took over within 10 s of finding a majority. A later change of controller falls back to the plain words.
+
+**Cost.** Each node lists its unreachable peers four times a second.
+**Tests.** `RecordTest.twoInterruptionsWithinAMinute…`, and `TrueLabelsTest.aHoldAfterALostMajority…` and `.aTaskThatIsDelayedAndThenDegraded…`.

@@ -6,7 +6,7 @@ package io.surety.api;
  * @param ceilingMs that of the newest; 0 where ceilings do not apply, and the delays are then 0 too
  * @param delayMs from the newest result's window_end to its decision
  * @param failed those at which the query failed
- * @param cause why the last delayed or degraded one was so; empty if there is none
+ * @param cause why the last delayed one was so, or else the last degraded one; empty if there is none
  *
  */
 public record Achieved(

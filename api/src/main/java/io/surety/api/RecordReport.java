@@ -14,12 +14,19 @@ public record RecordReport(
     /**
      * A task's results by outcome, or a stream's refusals by reason.
      *
+     * @param id tells it from others that have had its name, each of which has its own tally
      * @param unit results, readings or requests
      * @param periods those in which anything was counted
      * @param incidents those that overlap the report, oldest first
      */
     public record Tally(
-            String name, String unit, SortedMap<String, Long> counts, List<Period> periods, List<Incident> incidents) {}
+            String name,
+            long id,
+            boolean deleted,
+            String unit,
+            SortedMap<String, Long> counts,
+            List<Period> periods,
+            List<Incident> incidents) {}
 
     /** An hour or, for older counts, a day in UTC. */
     public record Period(long fromMs, long untilMs, SortedMap<String, Long> counts) {}

@@ -76,7 +76,7 @@ final class RecordCommand implements Callable<Integer> {
         System.out.println("From " + time(record.fromMs()) + " to " + time(record.untilMs()) + " (" + TIME.getZone()
                 + ")" + (record.tasks().isEmpty() ? ", no results." : "."));
         new Table("task", "kept", "results")
-                .print(record.tasks(), (table, task) -> table.add(task.name(), keptShare(task), listed(task.counts())));
+                .print(record.tasks(), (table, task) -> table.add(name(task), keptShare(task), listed(task.counts())));
         printIncidents(record.tasks(), new Table("from", "to", "task", "not kept", "cause"));
         new Table("stream", "refused", "reasons")
                 .print(
@@ -116,7 +116,7 @@ final class RecordCommand implements Callable<Integer> {
     }
 
     private static String name(RecordReport.Tally tally) {
-        return tally.name().isEmpty() ? "(unknown)" : tally.name();
+        return tally.name().isEmpty() ? "(unknown)" : tally.name() + (tally.deleted() ? " (deleted)" : "");
     }
 
     private static String time(long ms) {

@@ -61,6 +61,7 @@ final class Member {
     private final NodeServices services;
     private final Replicas replicas;
     private final Gathers gathers;
+    private final Witness witness;
     private final ClientRequests requests;
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
@@ -88,8 +89,7 @@ final class Member {
                 new Guards(platform));
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
-        Witness witness =
-                new Witness(links, refusals, () -> formation.identity().nodes());
+        this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);
             return NodeReport.make(
@@ -224,7 +224,7 @@ final class Member {
                     formation.identity(),
                     services.feeds(),
                     services.control()::takeOrderedRemovals,
-                    replica -> new Roots(services, replica, replanner));
+                    replica -> new Roots(services, replica, replanner, witness.absences()));
         } else if (!wanted && controlReplica != null && services.control().joined()) {
             controlReplica.delete();
             controlReplica = null;

@@ -10,7 +10,9 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.control.history.Entry;
 import io.surety.control.history.History;
 import io.surety.control.history.NodeRun;
+import io.surety.control.history.NodeState;
 import io.surety.control.history.Subject;
+import io.surety.control.history.Witness;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
@@ -74,8 +76,21 @@ final class Recorder {
         if (number > newestSurvey) {
             newestSurvey = number;
             runs = surveyed;
+            surveyed.forEach(this::confirm);
         }
         countsDue = true;
+    }
+
+    /** A node keeps its earlier runs until it is told, so a message that is lost is sent again after the next survey. */
+    private void confirm(String node, NodeRun run) {
+        NodeState recorded = replica.machine().history().nodes().get(node);
+        if (!run.earlier().isEmpty() && recorded != null && recorded.generation() == run.generation()) {
+            Async.when(
+                    replica.loop(),
+                    links.rpc().call(node, Witness.RECORDED, run.generation()),
+                    _ -> {},
+                    Async::expected);
+        }
     }
 
     /** Counts at once. Completes, never with a failure, when a count that began after this call has been tried. */

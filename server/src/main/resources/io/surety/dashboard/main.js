@@ -9,7 +9,7 @@ import { drawHistory } from "./history.js";
 import { showNoRecord, showRecord } from "./record.js";
 import { arrive, choice, choosing } from "./session.js";
 import { askForToken, onSignIn, signedOut } from "./signin.js";
-import { showStreams } from "./streams.js";
+import { holds, showStreams } from "./streams.js";
 import { showTasks } from "./tasks.js";
 import { drawTop } from "./top.js";
 
@@ -88,7 +88,7 @@ async function refresh() {
   // Each change to the manifest is among the controller's decisions.
   if (before && JSON.stringify(before.decisions.at(-1)) !== JSON.stringify(status.decisions.at(-1))) hurryManifest();
   document.querySelector("main").classList.remove("stale");
-  showProblems(problems(status));
+  showProblems([...holds(status.streams), ...problems(status)]);
   showCluster(status);
   showStatus();
 }

@@ -37,13 +37,12 @@ function strip(task, { from_ms: fromMs, until_ms: untilMs }) {
 
 const share = ({ counts }) => toned(counts.kept === total(counts) ? "good" : "warn", percent(counts.kept, total(counts)));
 
-/** The record goes by name, so it counts more than a task has had if an earlier one had that name. */
-export function keptShare({ name, results }) {
-  const tally = held?.record.tasks.find((each) => each.name === name);
-  if (!tally || total(results) === 0) return "";
-  const own = total(tally.counts) <= total(results);
-  return [share(own ? tally : { counts: results }), toned("faint", own ? ` kept in the last ${SPANS[held.days]}` : " kept since it was added")];
+export function keptShare({ id }) {
+  const tally = held?.record.tasks.find((each) => each.id === id);
+  return tally ? [share(tally), toned("faint", ` kept in the last ${SPANS[held.days]}`)] : "";
 }
+
+const nameOf = ({ name, deleted }) => (name ? [name, toned("faint", deleted ? " (deleted)" : "")] : toned("faint", "no known stream"));
 
 /** Newest first, each with the tally that it belongs to. */
 function incidents(tallies) {
@@ -59,11 +58,11 @@ function list(id, things, columns) {
 
 function showResults(record) {
   const counts = Object.keys(TONES).toReversed().map((outcome) => [outcome, (task) => number(task.counts[outcome])]);
-  const columns = { task: (task) => task.name, share, ...Object.fromEntries(counts), "over time": (task) => strip(task, record) };
+  const columns = { task: nameOf, share, ...Object.fromEntries(counts), "over time": (task) => strip(task, record) };
   show("record", tableOf(record.tasks, columns, "No results yet."), note(span(record.from_ms, record.until_ms)));
   list("misses", incidents(record.tasks), {
     when: (miss) => span(miss.from_ms, miss.until_ms),
-    task: (miss) => miss.tally.name,
+    task: (miss) => nameOf(miss.tally),
     results: (miss) => toned(TONES[miss.what], listed({ [miss.what]: miss.count })),
     cause: (miss) => withLocalTimes(miss.cause),
   });
@@ -82,7 +81,7 @@ export async function showRecord() {
   showResults(record);
   list("refusals", incidents(record.streams), {
     when: (refusal) => span(refusal.from_ms, refusal.until_ms),
-    stream: (refusal) => refusal.tally.name || toned("faint", "no known stream"),
+    stream: (refusal) => nameOf(refusal.tally),
     refused: (refusal) => listed({ [refusal.what]: refusal.count }) + (refusal.tally.unit === "requests" ? " (whole requests)" : ""),
     "such as": (refusal) => refusal.cause,
   });

@@ -14,6 +14,12 @@ function held(stream) {
   return toned("warn", `${last - first + 1} s, the first until ${time(until * 1000)} at most: ${cause}`);
 }
 
+/** For the top of the page, since a backlog that comes after the deadline is refused. */
+export const holds = (streams) =>
+  streams
+    .filter((stream) => stream.held)
+    .map(({ name, held: { first, last, until } }) => `Stream ${name} holds ${last - first + 1} s open for a backlog. The first closes by ${time(until * 1000)}.`);
+
 const COLUMNS = {
   stream: (stream) => stream.name,
   clock: (stream) => (stream.now === null ? `${stream.clock}, not started` : `${stream.clock}, at ${time(stream.now * 1000)}`),

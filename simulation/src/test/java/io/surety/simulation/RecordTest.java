@@ -18,6 +18,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The record of contracts, refusals and nodes, through faults. */
@@ -103,7 +103,7 @@ class RecordTest {
         assertThat(tally(hour, "lasting").incidents())
                 .allMatch(incident -> causes.containsKey(incident.cause()))
                 .anyMatch(incident -> incident.cause()
-                        .matches("it was still undecided when n\\d took over as controller; that was at 2027-.*Z"));
+                        .matches("it was still undecided when n\\d took over as controller at 2027-.*Z"));
         assertThat(sum(tally(hour, "fleeting").counts()))
                 .isEqualTo((HOUR_END - taskStatus("fleeting").first()) / 2);
     }
@@ -206,14 +206,12 @@ class RecordTest {
         run(8_000);
     }
 
-    /** The run that the record saw last has left the node's file, which has room for the eight that refused. */
     @Test
     void refusalsOutliveALongCrashLoop() {
         assertRefusalsOutlive(8);
     }
 
     @Test
-    @ExpectedToFail("the file drops its oldest run, since the node cannot tell which ones the record has")
     void refusalsOutliveALongerCrashLoop() {
         assertRefusalsOutlive(12);
     }
@@ -240,6 +238,30 @@ class RecordTest {
         assertThat(record(0, HOUR_END).streams())
                 .extracting(RecordReport.Tally::counts)
                 .containsExactly(new TreeMap<>(Map.of("late", 10L * restarts)));
+
+        // Its file keeps none of those runs once the record has them, and they count once.
+        assertThat(cluster.machine(node).disk().size("refusals")).isLessThan(40);
+        restartAllAfter(0);
+        run(8_000);
+        assertThat(sum(record(0, HOUR_END).streams().getFirst().counts())).isEqualTo(10L * restarts);
+    }
+
+    @Test
+    void twoInterruptionsWithinAMinuteAreTwoIncidentsEachWithItsOwnTime() {
+        start(1, "wall");
+        run(10_000);
+        for (int round = 0; round < 2; round++) {
+            IntStream.range(0, 3).forEach(node -> cluster.machine(node).pause(6_000));
+            run(25_000);
+        }
+
+        assertThat(tally(record(0, HOUR_END), "lasting").incidents())
+                .filteredOn(incident -> incident.count() > 2)
+                .hasSize(2)
+                .allSatisfy(incident -> assertThat(
+                                Instant.parse(incident.cause().replaceAll(".* at ", ""))
+                                        .toEpochMilli())
+                        .isBetween(incident.untilMs(), incident.fromMs() + 10_000));
     }
 
     @Test

@@ -99,6 +99,61 @@ class TrueLabelsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"others paused", "controller paused", "all killed"})
+    void aHoldAfterALostMajorityIsPutDownToTheClusterAndALaterOneIsNot(String fault) {
+        homes.apply(", outage: {below: 0.95, lateness: 20s}", Homes.task("t", SUMS, ""));
+        homes.keepSending();
+        homes.run(80);
+        int fleet = homes.count;
+        homes.count = 0;
+        long lost = homes.now();
+        switch (fault) {
+            case "others paused" -> homes.pause(allBut(controller()), 10_000);
+            case "controller paused" -> homes.pause(allBut(allBut(controller()).getFirst()), 10_000);
+            default ->
+                IntStream.range(0, 3)
+                        .forEach(node -> homes.cluster.machine(node).kill());
+        }
+        homes.run(10);
+        if (fault.equals("all killed")) {
+            IntStream.range(0, 3).forEach(homes.cluster::restart);
+            homes.cluster.awaitServing();
+        }
+        homes.count = fleet;
+        homes.run(100);
+        assertThat(homes.results("t", lost + 3, lost + 6).stream().map(TrueLabelsTest::causeOf))
+                .allMatch(cause -> cause.startsWith("outage: the cluster was interrupted"));
+
+        homes.count = 0;
+        long silent = homes.now();
+        homes.run(40);
+        assertThat(homes.results("t", silent + 3, silent + 6).stream().map(TrueLabelsTest::causeOf))
+                .allMatch(cause -> cause.startsWith("outage: seconds of stream readings were short"));
+    }
+
+    @Test
+    void aTaskThatIsDelayedAndThenDegradedShowsTheCauseOfTheDelay() {
+        homes.windowSeconds = 20;
+        homes.apply(
+                MAX_RATE,
+                "early: {sql: \"SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end\","
+                        + " contract: {quality: {rank_error: 0.0001}, ceiling: 1s, fallback: {rank_error: 0.4}}}");
+        homes.keepSending();
+        homes.run(90);
+        homes.pause(allBut(controller()), 4_000);
+        homes.run(20);
+
+        long newest = homes.status("early").newest();
+        List<JsonNode> recent = homes.results("early", newest - 30, newest);
+        JsonNode delayed = recent.reversed().stream()
+                .filter(TrueLabelsTest::isDelayed)
+                .findFirst()
+                .orElseThrow();
+        assertThat(causeOf(recent.getLast())).isNotEmpty().isNotEqualTo(causeOf(delayed));
+        assertThat(homes.status("early").recent().cause()).isEqualTo(causeOf(delayed));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aControllerThatWasPausedBlamesNothingElse(int other) {
         homes.apply("", Homes.task("t", SUMS, ""), Homes.task("n", "SELECT COUNT(*) FROM HOP GROUP BY window_end", ""));

@@ -14,6 +14,7 @@ import io.surety.control.Announcer;
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlView;
 import io.surety.control.PartitionSync;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Request;
@@ -74,7 +75,12 @@ public final class ClientRequests {
         return Async.map(
                 links.platform().subscriberLoop(0),
                 control.ask(ControlCalls.HISTORY, true, ControlView.PATIENCE_MS),
-                encoded -> History.CODEC.decode(encoded).report(firstMs, lastMs));
+                encoded -> History.CODEC.decode(encoded).report(firstMs, lastMs, this::exists));
+    }
+
+    private boolean exists(long id) {
+        ClusterMap map = control.state().map();
+        return map.task(id).isPresent() || map.stream(id).isPresent();
     }
 
     public CompletableFuture<Ticket> ticket() {

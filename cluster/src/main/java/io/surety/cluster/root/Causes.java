@@ -7,6 +7,8 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
 import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers what has held up one task's results, to word the causes on their labels. */
 final class Causes {
@@ -47,6 +49,11 @@ final class Causes {
 
     /** The slide up to which results have waited for held seconds, or for earlier results that did. */
     private long outageThrough = Long.MIN_VALUE;
+
+    private String outageCause = "";
+
+    /** Worked out once, since it tells this change of controller from others in the record. */
+    private @Nullable Instant tookOver;
 
     Causes(long taskId, Links links, ControlReplica control, Interruptions interruptions) {
         this.taskId = taskId;
@@ -92,12 +99,26 @@ final class Causes {
 
     private boolean isOutage(StreamEntry stream, long windowEnd) {
         boolean catchingUp = windowEnd <= outageThrough;
-        if (windowEnd < control.held().heldLatelyFrom(stream.id())
-                && (!catchingUp || control.state().map().overload().declared())) {
+        long heldFrom = control.held().heldLatelyFrom(stream.id());
+        if (windowEnd >= heldFrom) {
+            outageCause = causeOfHold(stream, heldFrom);
+        } else if (!catchingUp || control.state().map().overload().declared()) {
             return catchingUp;
         }
         outageThrough = Math.max(windowEnd, stream.timetable().dueThrough(clock.nowMs()));
         return true;
+    }
+
+    /** A second is short if the fleet fell silent, but also if the cluster took no readings while it was open. */
+    private String causeOfHold(StreamEntry stream, long first) {
+        String absence = interruptions
+                .absences()
+                .during((first - 1) * 1000, first * 1000 + stream.timetable().closesAfterMs(first), control.ledForMs());
+        return absence == null
+                ? "outage: seconds of stream " + stream.name()
+                        + " were short of readings, and were held for their backlog"
+                : "outage: the cluster was interrupted (" + absence + "), so seconds of stream " + stream.name()
+                        + " were held for their backlog";
     }
 
     /** The last slide that may share a cause with this one. */
@@ -110,8 +131,7 @@ final class Causes {
     String of(StreamEntry stream, long windowEnd, long ceilingMs) {
         noteOverload(windowEnd);
         if (isOutage(stream, windowEnd)) {
-            return "outage: seconds of stream " + stream.name()
-                    + " were short of readings, and were held for their backlog";
+            return outageCause;
         }
         long possibleAtMs =
                 windowEnd * 1000 + Math.min(ceilingMs, stream.timetable().closesAfterMs(windowEnd));
@@ -124,7 +144,7 @@ final class Causes {
         String overload = "overload: " + overloadCause;
         if (interruption != null && clock.nowMs() > windowEnd * 1000 + ceilingMs) {
             // It explains the delay, but not a held quantile.
-            return windowEnd <= fallbackThrough ? overload + "; besides, " + interruption : interruption;
+            return windowEnd <= fallbackThrough ? overload + ", and besides, " + interruption : interruption;
         }
         if (windowEnd <= overloadThrough) {
             return overload;
@@ -135,8 +155,8 @@ final class Causes {
                     .cause();
         }
         if (tookOverAtMs > possibleAtMs) {
-            return "it was still undecided when " + links.self() + " took over as controller; that was at "
-                    + Instant.ofEpochSecond(tookOverAtMs / 1000);
+            tookOver = Objects.requireNonNullElse(tookOver, Instant.ofEpochSecond(tookOverAtMs / 1000));
+            return "it was still undecided when " + links.self() + " took over as controller at " + tookOver;
         }
         return clock.nowMs() > windowEnd * 1000 + ceilingMs ? "the task was catching up" : "";
     }

@@ -1,30 +1,36 @@
 package io.surety.cluster.root;
 
+import io.surety.control.history.Absences;
+import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers the last time in which the controller could decide nothing, whatever the tasks had ready. */
+/** Remembers the last few times in which the controller could decide nothing, whatever the tasks had ready. */
 final class Interruptions {
     private static final long LOOK_PERIOD_MS = 250;
-    private static final long STALL_MS = 1_000;
     private static final long SLOW_COMMIT_MS = 250;
+    private static final int MAX_KEPT = 64;
 
-    /** A node knows of a lost majority only after this long, and after a stall needs as long to hear from the others. */
-    private static final long NEWS_MS = 1_500;
-
-    /** In monotonic time. */
-    private record Interruption(String what, long fromMs, long untilMs) {}
+    /** In monotonic time, but for {@code began}, which tells it from others in the record and so must not waver. */
+    private record Interruption(String what, Instant began, long fromMs, long untilMs) {
+        long msSince(long sinceMs) {
+            return untilMs - Math.max(fromMs, sinceMs);
+        }
+    }
 
     private final Links links;
     private final Loop loop;
-    private @Nullable Interruption last;
+    private final Absences absences;
+    private final ArrayDeque<Interruption> kept = new ArrayDeque<>();
     private long lookedAtMs;
     private long unsureUntilMs = Long.MIN_VALUE;
     private boolean stopped;
 
-    Interruptions(Links links, Loop loop) {
+    Interruptions(Links links, Loop loop, Absences absences) {
+        this.absences = absences;
         this.links = links;
         this.loop = loop;
         this.lookedAtMs = nowMs();
@@ -33,6 +39,11 @@ final class Interruptions {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Unlike its own, these go back to before this node was the controller. */
+    Absences absences() {
+        return absences;
     }
 
     void noteCommit(long tookMs) {
@@ -52,12 +63,23 @@ final class Interruptions {
     @Nullable
     String explaining(long waitedMs) {
         look();
-        long nowMs = nowMs();
-        if (last == null || waitedMs <= 0 || 2 * (last.untilMs - Math.max(last.fromMs, nowMs - waitedMs)) < waitedMs) {
-            return null;
+        long sinceMs = nowMs() - waitedMs;
+        for (Interruption each : kept.reversed()) {
+            if (waitedMs <= 0 || each.untilMs <= sinceMs) {
+                break;
+            }
+            if (2 * each.msSince(sinceMs) >= waitedMs) {
+                return each.what + ", starting at " + each.began + "; that ended at " + timeOf(each.untilMs);
+            }
         }
-        long endedAtMs = links.clock().nowMs() - (nowMs - last.untilMs);
-        return last.what + "; that ended at " + Instant.ofEpochSecond(endedAtMs / 1000);
+        return null;
+    }
+
+    private Instant timeOf(long monotonicMs) {
+        long clusterMs = links.clock().nowMs();
+        long wallMs =
+                clusterMs == ClusterClock.UNKNOWN ? links.platform().clock().wallMs() : clusterMs;
+        return Instant.ofEpochSecond((wallMs - (nowMs() - monotonicMs)) / 1000);
     }
 
     private void watch() {
@@ -70,20 +92,29 @@ final class Interruptions {
     private void look() {
         long gapMs = nowMs() - lookedAtMs;
         lookedAtMs += gapMs;
-        if (gapMs > STALL_MS) {
-            unsureUntilMs = lookedAtMs + NEWS_MS;
+        if (gapMs > Absences.STALL_MS) {
+            unsureUntilMs = lookedAtMs + Absences.NEWS_MS;
             note("the controller, " + links.self() + ", was paused or stalled", gapMs);
         } else if (!links.peers().hasMajority()) {
-            note("the controller, " + links.self() + ", could not reach a majority of nodes", NEWS_MS);
+            note("the controller, " + links.self() + ", could not reach a majority of nodes", Absences.NEWS_MS);
         }
     }
 
     /** What is noticed first is the cause of whatever follows without a break. */
     private void note(String what, long lastedMs) {
         long fromMs = nowMs() - lastedMs;
-        last = last != null && fromMs <= last.untilMs
-                ? new Interruption(last.what, Math.min(last.fromMs, fromMs), nowMs())
-                : new Interruption(what, fromMs, nowMs());
+        if (!kept.isEmpty() && fromMs <= kept.getLast().untilMs) {
+            Interruption last = kept.removeLast();
+            kept.add(
+                    fromMs < last.fromMs
+                            ? new Interruption(last.what, timeOf(fromMs), fromMs, nowMs())
+                            : new Interruption(last.what, last.began, last.fromMs, nowMs()));
+        } else {
+            kept.add(new Interruption(what, timeOf(fromMs), fromMs, nowMs()));
+        }
+        if (kept.size() > MAX_KEPT) {
+            kept.remove();
+        }
     }
 
     private long nowMs() {

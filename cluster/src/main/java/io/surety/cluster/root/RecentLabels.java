@@ -75,7 +75,8 @@ final class RecentLabels {
         maxRankError = Math.max(maxRankError, globals.rankError());
         minCoverage = Math.min(minCoverage, header.coverage().share());
         maxDelayMs = Math.max(maxDelayMs, tookMs);
-        if (cause.isEmpty() && degraded + delayed > 0) {
+        // A task with any delayed result is shown as delayed, so that one's cause goes before a newer degraded one's.
+        if (header.delayed(windowEnd) ? delayed == 1 : cause.isEmpty() && header.degraded(globals)) {
             cause = header.shownCause();
         }
     }

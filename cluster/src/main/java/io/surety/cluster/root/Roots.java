@@ -8,6 +8,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
+import io.surety.control.history.Absences;
 import io.surety.mesh.ClusterClock;
 import io.surety.query.manifest.Replanner;
 import java.time.Instant;
@@ -31,11 +32,11 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final StoredPlans storedPlans;
     private final Interruptions interruptions;
 
-    public Roots(NodeServices services, ControlReplica control, Replanner replanner) {
+    public Roots(NodeServices services, ControlReplica control, Replanner replanner, Absences absences) {
         this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
         this.services = services;
         this.control = control;
-        this.interruptions = new Interruptions(services.links(), control.loop());
+        this.interruptions = new Interruptions(services.links(), control.loop(), absences);
         this.balancer = new RangeBalancer(services.links(), control);
     }
 

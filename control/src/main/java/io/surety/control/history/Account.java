@@ -11,9 +11,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * One subject's part of the record.
+ * One task's or stream's part of the record.
  *
- * @param ownerId the task or stream that last had the name, whose totals these are
+ * @param ownerId tells it from others that have had its name
  * @param counts by outcome or reason
  * @param incidents in the order in which they last grew
  */
@@ -49,9 +49,6 @@ record Account(long ownerId, long changedAtMs, SortedMap<String, Counts> counts,
     Account plus(Entry.Addition addition, Periods periods) {
         Incident added = addition.incident();
         SortedMap<String, Counts> sums = new TreeMap<>(counts);
-        if (addition.ownerId() != ownerId) {
-            sums.replaceAll((_, earlier) -> earlier.restarted());
-        }
         sums.put(
                 added.what(),
                 sums.getOrDefault(added.what(), Counts.NONE).plus(added.fromMs(), added.count(), periods));
@@ -77,7 +74,7 @@ record Account(long ownerId, long changedAtMs, SortedMap<String, Counts> counts,
         return new Account(ownerId, changedAtMs, counts, left);
     }
 
-    RecordReport.Tally tally(Subject subject, long fromMs, long untilMs, Periods periods) {
+    RecordReport.Tally tally(Subject subject, boolean deleted, long fromMs, long untilMs, Periods periods) {
         SortedMap<String, Long> sums = subject.isTask() ? History.noResults() : new TreeMap<>();
         SortedMap<Long, SortedMap<String, Long>> byStart = new TreeMap<>();
         counts.forEach((what, counted) -> counted.forEach((timeMs, count) -> {
@@ -89,6 +86,8 @@ record Account(long ownerId, long changedAtMs, SortedMap<String, Counts> counts,
         }));
         return new RecordReport.Tally(
                 subject.name(),
+                ownerId,
+                deleted,
                 subject.unit(),
                 sums,
                 byStart.entrySet().stream()

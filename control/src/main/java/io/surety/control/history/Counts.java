@@ -25,11 +25,6 @@ final class Counts {
         return total;
     }
 
-    /** The same periods, with the total starting again. */
-    Counts restarted() {
-        return new Counts(0, pairs);
-    }
-
     /** Also joins the hours that are now kept by the day, and drops what is no longer kept. */
     Counts plus(long timeMs, long count, Periods periods) {
         int before = pairs.length;

@@ -3,6 +3,7 @@ package io.surety.control.history;
 import io.surety.api.Outcome;
 import io.surety.api.RecordReport;
 import io.surety.api.RecordReport.NodeEvent;
+import io.surety.api.Refusals;
 import io.surety.mesh.Codec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** The record, which the control group replicates. It is bounded, and immutable, so any loop may read it. */
 public final class History {
@@ -21,7 +23,35 @@ public final class History {
     private static final int MAX_INCIDENTS = 4_096;
     private static final int MAX_INCIDENTS_EACH = 128;
     private static final int MAX_EVENTS = 1_024;
-    private static final Codec<SortedMap<Subject, Account>> ACCOUNTS = Subject.CODEC.mapTo(Account.CODEC);
+
+    /** Of those that have had one name, the newest comes first. */
+    private record Key(Subject subject, long ownerId) implements Comparable<Key> {
+        private static final Comparator<Key> ORDER =
+                Comparator.comparing(Key::subject).thenComparing(Key::ownerId, Comparator.reverseOrder());
+
+        @Override
+        public int compareTo(Key other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    private static final Codec<SortedMap<Key, Account>> ACCOUNTS = new Codec<>(
+            (out, accounts) -> {
+                out.putVarint(accounts.size());
+                accounts.forEach((key, account) -> {
+                    Subject.CODEC.write(out, key.subject);
+                    Account.CODEC.write(out, account);
+                });
+            },
+            in -> {
+                SortedMap<Key, Account> accounts = new TreeMap<>();
+                for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                    Subject subject = Subject.CODEC.read(in);
+                    Account account = Account.CODEC.read(in);
+                    accounts.put(new Key(subject, account.ownerId()), account);
+                }
+                return accounts;
+            });
 
     public static final Codec<History> CODEC = new Codec<>(
             (out, history) -> {
@@ -43,7 +73,7 @@ public final class History {
     /** That of the newest entry, which never goes back: hours that have been joined cannot be told apart again. */
     private final long atMs;
 
-    private final SortedMap<Subject, Account> accounts;
+    private final SortedMap<Key, Account> accounts;
     private final SortedMap<Long, Long> countedThrough;
     private final SortedMap<String, NodeState> nodes;
     private final List<NodeEvent> events;
@@ -51,7 +81,7 @@ public final class History {
     private History(
             long version,
             long atMs,
-            SortedMap<Subject, Account> accounts,
+            SortedMap<Key, Account> accounts,
             SortedMap<Long, Long> countedThrough,
             SortedMap<String, NodeState> nodes,
             List<NodeEvent> events) {
@@ -88,9 +118,9 @@ public final class History {
     /** By outcome or reason, since that task or stream was created. */
     public SortedMap<String, Long> totals(Subject subject, long ownerId) {
         SortedMap<String, Long> totals = subject.isTask() ? noResults() : new TreeMap<>();
-        Account account = accounts.getOrDefault(subject, Account.NONE);
+        Account account = accounts.getOrDefault(new Key(subject, ownerId), Account.NONE);
         account.counts().forEach((what, counts) -> {
-            if (account.ownerId() == ownerId && counts.total() > 0) {
+            if (counts.total() > 0) {
                 totals.put(what, counts.total());
             }
         });
@@ -116,17 +146,22 @@ public final class History {
                 List.copyOf(all.subList(Math.max(0, all.size() - MAX_EVENTS), all.size())));
     }
 
-    /** Covers the whole periods that these two times fall in, and those between, as far as they are kept. */
-    public RecordReport report(long firstMs, long lastMs) {
+    /**
+     * Covers the whole periods that these two times fall in, and those between, as far as they are kept.
+     *
+     * @param exists whether there is a task or stream with an id
+     */
+    public RecordReport report(long firstMs, long lastMs, LongPredicate exists) {
         Periods periods = new Periods(atMs);
         long fromMs = Math.max(periods.startOf(firstMs), periods.oldestMs());
         long untilMs = Math.max(fromMs, periods.endOf(lastMs));
         List<RecordReport.Tally> tasks = new ArrayList<>();
         List<RecordReport.Tally> streams = new ArrayList<>();
-        accounts.forEach((subject, account) -> {
-            RecordReport.Tally tally = account.tally(subject, fromMs, untilMs, periods);
+        accounts.forEach((key, account) -> {
+            boolean deleted = key.ownerId != Refusals.NO_STREAM && !exists.test(key.ownerId);
+            RecordReport.Tally tally = account.tally(key.subject, deleted, fromMs, untilMs, periods);
             if (!tally.periods().isEmpty()) {
-                (subject.isTask() ? tasks : streams).add(tally);
+                (key.subject.isTask() ? tasks : streams).add(tally);
             }
         });
         return new RecordReport(
@@ -140,20 +175,22 @@ public final class History {
                         .toList());
     }
 
-    private SortedMap<Subject, Account> accountsWith(Entry entry) {
+    private SortedMap<Key, Account> accountsWith(Entry entry) {
         Periods periods = new Periods(Math.max(atMs, entry.atMs()));
-        SortedMap<Subject, Account> all = new TreeMap<>(accounts);
+        SortedMap<Key, Account> all = new TreeMap<>(accounts);
         for (Entry.Addition addition : entry.additions()) {
-            all.put(
-                    addition.subject(),
-                    all.getOrDefault(addition.subject(), Account.NONE).plus(addition, periods));
+            Key key = new Key(addition.subject(), addition.ownerId());
+            all.put(key, all.getOrDefault(key, Account.NONE).plus(addition, periods));
         }
-        Comparator<Map.Entry<Subject, Account>> deletedTasksFirst =
-                Comparator.comparing(each -> !each.getKey().isTask()
-                        || entry.countedThrough().containsKey(each.getValue().ownerId()));
-        List<Subject> spare = all.entrySet().stream()
-                .sorted(deletedTasksFirst.thenComparingLong(
-                        each -> each.getValue().changedAtMs()))
+        // An entry does not list the streams, but one whose name a later one has must have been deleted.
+        Comparator<Map.Entry<Key, Account>> deletedFirst =
+                Map.Entry.comparingByKey(Comparator.comparing(key -> key.subject.isTask()
+                        ? entry.countedThrough().containsKey(key.ownerId)
+                        : all.tailMap(new Key(key.subject, Long.MAX_VALUE))
+                                .firstKey()
+                                .equals(key)));
+        List<Key> spare = all.entrySet().stream()
+                .sorted(deletedFirst.thenComparingLong(each -> each.getValue().changedAtMs()))
                 .limit(Math.max(0, all.size() - MAX_ACCOUNTS))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -6,7 +6,7 @@ import io.surety.mesh.Codec;
 import java.util.List;
 
 /**
- * What a node tells the record: when it started, what it has refused since, its own last few events, and its last few runs.
+ * What a node tells the record: when it started, what it has refused since, its own last few events, and the earlier runs that the record may lack.
  *
  * @param generation tells its runs apart, and orders them whatever its clock has shown
  */

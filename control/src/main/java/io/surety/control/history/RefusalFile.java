@@ -19,9 +19,6 @@ final class RefusalFile {
     private static final String PATH = "refusals";
     private static final int FORMAT_VERSION = 1;
 
-    /** So many restarts in a row may go unseen by any controller. */
-    private static final int MAX_EARLIER_RUNS = 8;
-
     /** Leaves the disk to the logs, however much is refused. */
     private static final long MS_BETWEEN_WRITES = 10;
 
@@ -32,8 +29,8 @@ final class RefusalFile {
     private final Loop loop;
     private final Refusals refusals;
     private final LongSupplier generation;
-    private final List<NodeRun.Ended> earlier;
-    private NodeRun.@Nullable Ended written;
+    private List<NodeRun.Ended> earlier;
+    private List<NodeRun.Ended> written = List.of();
     private @Nullable CompletableFuture<Boolean> next;
     private boolean writing;
 
@@ -42,13 +39,17 @@ final class RefusalFile {
         this.loop = platform.mainLoop();
         this.refusals = refusals;
         this.generation = generation;
-        List<NodeRun.Ended> stored = read();
-        this.earlier = stored.subList(Math.max(0, stored.size() - MAX_EARLIER_RUNS), stored.size());
+        this.earlier = read();
     }
 
-    /** Oldest first. */
+    /** Those that the record may lack, oldest first. */
     List<NodeRun.Ended> earlier() {
         return earlier;
+    }
+
+    /** Called once the record has them all. The next save leaves them out. */
+    void forgetEarlier() {
+        earlier = List.of();
     }
 
     /** Completes once all that has been counted so far is on disk, or the disk has had its chance. It never fails. */
@@ -70,17 +71,18 @@ final class RefusalFile {
         }
         next = null;
         NodeRun.Ended run = new NodeRun.Ended(generation.getAsLong(), refusals.counts());
-        if (run.equals(written)) {
+        List<NodeRun.Ended> runs =
+                Stream.concat(earlier.stream(), Stream.of(run)).toList();
+        if (runs.equals(written)) {
             waiting.complete(true);
             return;
         }
         writing = true;
-        byte[] content = NodeRun.ENDED.encode(
-                Stream.concat(earlier.stream(), Stream.of(run)).toList());
+        byte[] content = NodeRun.ENDED.encode(runs);
         loop.when(
                 CheckedFile.write(platform.disk(), PATH, FORMAT_VERSION, content),
                 _ -> {
-                    written = run;
+                    written = runs;
                     finish(waiting, true);
                 },
                 _ -> finish(waiting, false));

@@ -5,13 +5,21 @@ import io.surety.api.RecordReport.NodeEvent;
 import io.surety.api.Refusals;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
+import io.surety.mesh.Method;
+import io.surety.platform.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Keeps what only this node can tell the record, since without a majority no controller sees it. Used on the main loop. */
 public final class Witness {
+    /** Tells a node that the record has its run of this generation, and so all before it. */
+    public static final Method<Long, Boolean> RECORDED =
+            new Method<>("recorded", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
+
     private static final long LOOK_PERIOD_MS = 250;
     private static final int MAX_EVENTS = 8;
 
@@ -20,6 +28,7 @@ public final class Witness {
     private final Supplier<List<NodeAddress>> members;
     private final long startedAtMs;
     private final RefusalFile file;
+    private final Absences absences;
     private final List<NodeEvent> events = new ArrayList<>();
     private long reportedAs;
     private boolean hadMajority;
@@ -33,8 +42,19 @@ public final class Witness {
         this.members = members;
         this.startedAtMs = links.platform().clock().wallMs();
         this.file = new RefusalFile(links.platform(), refusals, this::generation);
+        this.absences = new Absences(links);
+        links.rpc().serve(RECORDED, generation -> {
+            if (generation == reportedAs) {
+                file.forgetEarlier();
+            }
+            return CompletableFuture.completedFuture(true);
+        });
         refusals.saveWith(() -> Async.call(links.platform().mainLoop(), file::save));
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
+    }
+
+    public Absences absences() {
+        return absences;
     }
 
     public NodeRun report() {
@@ -53,12 +73,15 @@ public final class Witness {
         var _ = file.save();
         long monotonicMs = links.platform().clock().monotonicMs();
         long nowMs = links.clock().nowMs();
+        List<String> unreachable = members.get().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !links.peers().reachable(node))
+                .toList();
+        absences.look(unreachable);
         if (!links.peers().hasMajority()) {
             if (looksWithout++ == 0) {
                 lostAtMs = monotonicMs;
-                silent = NodeAddress.named(members.get().stream()
-                        .map(NodeAddress::id)
-                        .filter(node -> !links.peers().reachable(node)));
+                silent = NodeAddress.named(unreachable.stream());
             }
         } else if (nowMs != ClusterClock.UNKNOWN) {
             // A node that starts, or wakes from a pause, is without a majority for a moment.

@@ -1,6 +1,7 @@
 package io.surety.control.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.surety.api.RecordReport;
 import io.surety.api.RecordReport.Incident;
@@ -70,12 +71,19 @@ class HistoryTest {
     }
 
     @Test
-    void aNameThatIsUsedAgainKeepsItsPastAndStartsItsTotalsAfresh() {
+    void aNameThatIsUsedAgainHasAnAccountForEachOwner() {
         add(START_MS, "delayed", 3, "why");
         assertThat(history.totals(TASK, 2)).isEqualTo(History.noResults());
         history = history.plus(entry(START_MS, List.of(addition(TASK, 2, START_MS, "kept", 4, ""))));
         assertThat(history.totals(TASK, 2)).containsEntry("kept", 4L).containsEntry("delayed", 0L);
-        assertThat(report(START_MS, START_MS).tasks().getFirst().counts()).containsEntry("delayed", 3L);
+        assertThat(report(START_MS, START_MS).tasks())
+                .extracting(
+                        RecordReport.Tally::id,
+                        RecordReport.Tally::deleted,
+                        tally -> tally.counts().get("kept"),
+                        tally -> tally.counts().get("delayed"),
+                        tally -> tally.incidents().size())
+                .containsExactly(tuple(2L, false, 4L, 0L, 0), tuple(1L, true, 0L, 3L, 1));
     }
 
     @Test
@@ -110,7 +118,7 @@ class HistoryTest {
     }
 
     private RecordReport report(long firstMs, long lastMs) {
-        return History.CODEC.decode(History.CODEC.encode(history)).report(firstMs, lastMs);
+        return History.CODEC.decode(History.CODEC.encode(history)).report(firstMs, lastMs, id -> id == 2);
     }
 
     private static Entry.Addition addition(Subject subject, long id, long atMs, String what, long count, String cause) {
