@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.surety</groupId>
-      <artifactId>surety-control</artifactId>
+      <artifactId>surety-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>

@@ -72,6 +72,9 @@ public interface Gateway {
 
     KeptBatches kept();
 
+    /** One step of `surety backup` or `surety restore`, in the bytes that those commands and the node share. */
+    CompletableFuture<byte[]> backupStep(String step, byte[] request);
+
     MqttSessions sessions();
 
     /** Takes the way in which this server answers the others. That is called on the main loop, and must not block. */

@@ -2,6 +2,8 @@ package io.surety.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.surety.backup.BackupIndex;
+import io.surety.cli.backup.BackupDirectory;
 import io.surety.cli.local.Layout;
 import io.surety.cli.local.ProcessCluster;
 import java.io.IOException;
@@ -27,13 +29,31 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Form it with TLS and tokens, which are put in DIR/secrets.")
     boolean tls;
 
+    @Option(
+            names = "--restore",
+            paramLabel = "BACKUP",
+            description = "Form it from what `surety backup` wrote. DIR must be new.")
+    @Nullable
+    Path backup;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (backup != null) {
+            if (ProcessCluster.formedLayout(directory).isPresent()) {
+                throw new IllegalArgumentException(
+                        directory + " holds a cluster already. Resume it without --restore, or give another --dir.");
+            }
+            var _ = BackupIndex.readFrom(new BackupDirectory(backup));
+        }
         Layout usual = ProcessCluster.formedLayout(directory).orElse(Layout.DEFAULT);
         Layout layout = new Layout(requireNonNullElse(nodes, usual.nodes()), requireNonNullElse(port, usual.port()));
         ProcessCluster cluster = new ProcessCluster(directory, layout, tls, System.err::println);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-        cluster.start();
+        if (backup == null) {
+            cluster.start();
+        } else {
+            cluster.startFrom(new BackupDirectory(backup));
+        }
         System.out.println("Serving at " + String.join(" ", cluster.urls()) + ". Ctrl-C stops the cluster.");
         Thread.currentThread().join();
         return 0;

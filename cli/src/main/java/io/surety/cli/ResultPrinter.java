@@ -100,6 +100,9 @@ final class ResultPrinter {
         if (quality.hasNonNull("cause")) {
             parts.add("(" + text(quality.path("cause")) + ")");
         }
+        if (quality.has("gap")) {
+            parts.add("gap=" + String.join("..", texts(quality.path("gap"))));
+        }
         parts.add("slide_readings=" + text(result.path("slide_readings")));
         result.path("globals")
                 .forEachEntry((name, value) -> parts.add(name + "=" + (value.isNull() ? "null" : text(value))));

@@ -160,6 +160,24 @@ public final class ClusterApi {
                         .POST(HttpRequest.BodyPublishers.ofString(body)));
     }
 
+    /** Sends bytes to the first node and gives those of its reply. The caller does any repeating, and bounds the wait. */
+    public CompletableFuture<byte[]> postOnce(String path, byte[] body) {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder().timeout(REPLY_TIMEOUT).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        return http.sendAsync(addressed(nodes.getFirst(), path, request), HttpResponse.BodyHandlers.ofByteArray())
+                .handle((reply, failure) -> {
+                    if (failure != null) {
+                        throw HttpFailures.unreachable(
+                                nodes.getFirst(),
+                                failure.getCause() instanceof IOException io ? io : new IOException(failure));
+                    }
+                    if (reply.statusCode() != 200) {
+                        throw HttpFailures.ofReply(new String(reply.body(), UTF_8));
+                    }
+                    return reply.body();
+                });
+    }
+
     public void delete(String path) throws InterruptedException {
         change(path, HttpRequest.newBuilder().DELETE());
     }
@@ -217,11 +235,8 @@ public final class ClusterApi {
     /** A request's own time-out would end at the reply's headers, and a node may go silent after those. */
     private HttpResponse<String> send(URI node, String path, HttpRequest.Builder request, Duration timeout)
             throws InterruptedException {
-        if (credentials.tls().isPresent()) {
-            request.setHeader("Authorization", "Bearer " + credentials.token());
-        }
         CompletableFuture<HttpResponse<String>> reply =
-                http.sendAsync(request.uri(node.resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
+                http.sendAsync(addressed(node, path, request), HttpResponse.BodyHandlers.ofString());
         try {
             return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException _) {
@@ -233,6 +248,13 @@ public final class ClusterApi {
         } finally {
             reply.cancel(true);
         }
+    }
+
+    private HttpRequest addressed(URI node, String path, HttpRequest.Builder request) {
+        if (credentials.tls().isPresent()) {
+            request.setHeader("Authorization", "Bearer " + credentials.token());
+        }
+        return request.uri(node.resolve(path)).build();
     }
 
     private static String accepted(HttpResponse<String> reply) {

@@ -15,6 +15,10 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.backup.CaptureFiles;
+import io.surety.backup.Staging;
+import io.surety.backup.StepServer;
+import io.surety.cluster.gateway.BackupRequests;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.ServerQuestions;
 import io.surety.cluster.gateway.StatusReport;
@@ -45,6 +49,8 @@ public final class Node implements Gateway {
     private final NodeSettings settings;
     private final Refusals refusals = new Refusals();
     private final ServerQuestions questions;
+    private final StepServer backupSteps;
+    private final Staging staging;
     private volatile @Nullable Member member;
 
     private Node(Platform platform, NodeSettings settings) {
@@ -53,6 +59,9 @@ public final class Node implements Gateway {
         this.messenger = new Messenger(platform, settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
+        this.backupSteps = new StepServer(platform);
+        this.staging = new Staging(platform, settings.address(), formation, backupSteps);
+        BackupRequests.serve(backupSteps, loop, () -> member().servingWith(), this::clusterId);
         this.questions = new ServerQuestions(platform);
         formation.onChange(questions::follow);
     }
@@ -138,6 +147,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<byte[]> backupStep(String step, byte[] request) {
+        return backupSteps.call(step, request);
+    }
+
+    @Override
     public KeptBatches kept() {
         return new KeptRequests(loop, () -> member().servingWith());
     }
@@ -184,7 +198,9 @@ public final class Node implements Gateway {
 
     private void becomeMember() {
         if (member == null) {
+            staging.adopt(formation.identity().clusterId());
             member = new Member(platform, messenger, formation, settings, refusals);
+            CaptureFiles.serve(member.links(), member.control());
             questions.open(member.links());
         }
     }

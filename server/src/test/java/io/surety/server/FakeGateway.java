@@ -174,6 +174,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<byte[]> backupStep(String step, byte[] request) {
+        return CompletableFuture.completedFuture(request);
+    }
+
+    @Override
     public KeptBatches kept() {
         return kept;
     }

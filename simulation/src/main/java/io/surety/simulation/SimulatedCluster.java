@@ -20,6 +20,7 @@ public final class SimulatedCluster {
     private static final long START_TIMEOUT_MS = 60_000;
 
     private final Simulation simulation;
+    private final String hostSuffix;
     private final FileSizes fileSizes;
     private final int fanOut;
     private final int fanIn;
@@ -40,11 +41,33 @@ public final class SimulatedCluster {
 
     /** Starts and forms a cluster with a node for each entry of {@code zones}, and runs until every node serves. */
     public SimulatedCluster(Simulation simulation, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
+        this(simulation, "", fileSizes, fanOut, fanIn);
+        zones.forEach(this::addNode);
+        form();
+    }
+
+    private SimulatedCluster(Simulation simulation, String hostSuffix, FileSizes fileSizes, int fanOut, int fanIn) {
+        this.hostSuffix = hostSuffix;
         this.fanIn = fanIn;
         this.fanOut = fanOut;
         this.fileSizes = fileSizes;
         this.simulation = simulation;
-        zones.forEach(this::addNode);
+    }
+
+    /** Empty nodes with the usual ids, on machines that no other cluster of the simulation has. */
+    public static SimulatedCluster unformed(Simulation simulation, int nodes) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                simulation,
+                "." + simulation.machines().size(),
+                FileSizes.DEFAULT,
+                NodeSettings.FAN_OUT,
+                NodeSettings.FAN_IN);
+        IntStream.range(0, nodes).forEach(_ -> cluster.addNode());
+        return cluster;
+    }
+
+    /** Forms its nodes, and runs until every one serves. */
+    public void form() {
         simulation.await(gateway(0).form(List.copyOf(addresses), false));
         awaitServing();
     }
@@ -85,7 +108,7 @@ public final class SimulatedCluster {
 
     public int addNode(String zone) {
         String id = "n" + (addresses.size() + 1);
-        addresses.add(addressOn(id, id, zone));
+        addresses.add(addressOn(id + hostSuffix, id, zone));
         gateways.add(boot(addresses.size() - 1));
         return addresses.size() - 1;
     }

@@ -111,7 +111,23 @@ class SpillTest {
         assertEverySecondIsWhole();
     }
 
+    /** The hold ends, and its spills are needed no more, before the backup has copied them. */
+    @Test
+    void aBackupHasTheSpilledReadings() {
+        IntStream.range(0, SLICES).forEach(this::sendSlice);
+        BackupMachine operator = new BackupMachine(simulation);
+        operator.at("cut", 1, () -> operator.stepDelayMs = 14_000);
+
+        assertThat(operator.backUp(cluster).items())
+                .anyMatch(item -> item.path().contains("/spills/"));
+        assertEverySecondIsWhole(operator.restore(3));
+    }
+
     private void assertEverySecondIsWhole() {
+        assertEverySecondIsWhole(cluster);
+    }
+
+    private void assertEverySecondIsWhole(SimulatedCluster cluster) {
         cluster.awaitServing();
         long last = first + SILENT_SECONDS - 1;
         List<JsonNode> results = Results.read(

@@ -40,7 +40,8 @@ public final class CheckedFile {
         return stored == null ? null : unwrap(path, oldestVersion, formatVersion, stored);
     }
 
-    static byte[] wrap(int formatVersion, byte[]... content) {
+    /** The bytes of such a file. */
+    public static byte[] wrap(int formatVersion, byte[]... content) {
         ByteWriter out = new ByteWriter(
                 Arrays.stream(content).mapToInt(piece -> piece.length).sum() + ENVELOPE_BYTES);
         out.putInt(MAGIC).putInt(formatVersion);
@@ -50,7 +51,8 @@ public final class CheckedFile {
         return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
     }
 
-    static @Nullable Versioned unwrap(String path, int oldestVersion, int formatVersion, byte[] stored) {
+    /** As {@link #read} does, for a file whose bytes are in hand. */
+    public static @Nullable Versioned unwrap(String path, int oldestVersion, int formatVersion, byte[] stored) {
         if (stored.length >= ENVELOPE_BYTES) {
             ByteReader in = new ByteReader(stored);
             int magic = in.getInt();

@@ -53,11 +53,16 @@ class ArchitectureTest {
             entry("mesh", "protocol platform storage consensus query api"),
             entry("dataflow", "protocol platform storage consensus mesh"),
             entry("control", "protocol platform storage consensus ingest query operators api mesh dataflow"),
-            entry("cluster", "protocol platform storage consensus ingest query operators api mesh dataflow control"),
+            entry("backup", "protocol platform storage consensus query api mesh dataflow control"),
+            entry(
+                    "cluster",
+                    "protocol platform storage consensus ingest query operators api mesh dataflow control backup"),
             entry("server", "protocol platform platform.host query sql api control"),
             entry("kafka", "protocol client server"),
             entry("bench", "protocol client workload reference"),
-            entry("cli", "protocol platform platform.host query api cluster server client workload bench"),
+            entry(
+                    "cli",
+                    "protocol platform platform.host query api control backup cluster server client workload bench"),
             entry(
                     "simulation",
                     "protocol platform platform.sim storage consensus ingest query sql operators"
@@ -75,6 +80,7 @@ class ArchitectureTest {
             "mesh",
             "dataflow",
             "control",
+            "backup",
             "cluster");
 
     private static final Pattern FORBIDDEN_TYPES = Pattern.compile(String.join(

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
+import io.surety.cli.backup.BackupDirectory;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
@@ -101,6 +102,19 @@ public final class ProcessCluster implements AutoCloseable {
             }
             publish(LAYOUT_FILE, layout);
         }
+        awaitServing();
+    }
+
+    /** Starts the nodes of a new directory, restores a backup onto them, and returns once all serve. */
+    public void startFrom(BackupDirectory backup) throws IOException, InterruptedException {
+        launch(List.of());
+        var _ = awaitAll(status -> true);
+        backup.restore(api, true);
+        publish(LAYOUT_FILE, layout);
+        awaitServing();
+    }
+
+    private void awaitServing() throws IOException, InterruptedException {
         awaitAll(ClusterStatus::serving);
         publish(
                 DESCRIPTION_FILE,

@@ -1,6 +1,8 @@
 package io.surety.cluster.kept;
 
 import io.surety.api.KeptBatches.Batch;
+import io.surety.backup.CaptureFiles;
+import io.surety.backup.Cut;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.SideHost;
 import io.surety.consensus.Group;
@@ -47,6 +49,9 @@ public final class KeptHost extends SideHost {
         Leaders.Office office = links.leaders().open(entry.name(), group, loop);
         office.serve(KeptCalls.KEEP, this::keep);
         office.serve(
+                Cut.KEPT,
+                order -> Async.then(loop, services.control().reached(order.version()), _ -> capture(order.backupId())));
+        office.serve(
                 KeptCalls.DISCARD,
                 throughMs -> Async.map(loop, group.propose(KeptMachine.discard(throughMs)), _ -> machine.newestMs()));
         office.serve(
@@ -76,6 +81,17 @@ public final class KeptHost extends SideHost {
         paidUpAtMs[space] =
                 Math.max(paidUpAtMs[space], nowMs) + Math.max(LEAST_MS_A_BATCH, keep.content().length / BYTES_A_MS);
         return group.propose(KeptMachine.keep(clusterTimeMs, keep));
+    }
+
+    /** Only a commit proves that this leader has every batch. */
+    private CompletableFuture<Cut.OfKept> capture(long backupId) {
+        return Async.then(loop, group.propose(KeptMachine.discard(0)), _ -> {
+            List<Long> pages = machine.pages();
+            return Async.map(
+                    loop,
+                    machine.snapshot(),
+                    snapshot -> new Cut.OfKept(CaptureFiles.write(links, backupId, snapshot), pages));
+        });
     }
 
     private CompletableFuture<List<Batch>> askPeers(long page) {

@@ -92,6 +92,10 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
                 <= keep.space().maxBytes();
     }
 
+    List<Long> pages() {
+        return List.copyOf(pagesOf(spaces));
+    }
+
     long newestMs() {
         return newestMs;
     }

@@ -34,13 +34,17 @@ final class PageFiles {
         long name = batches.getLast().keptAtMs();
         Writing page = new Writing(batches, new CompletableFuture<>());
         if (writing.putIfAbsent(name, page) == null) {
-            loop.when(CheckedFile.write(disk, pathOf(name), FORMAT_VERSION, KeptCalls.BATCHES.encode(batches)), _ -> {
+            loop.when(disk.replace(pathOf(name), fileOf(batches)), _ -> {
                 if (!writing.remove(name, page)) {
                     disk.delete(pathOf(name));
                 }
                 page.done.complete(true);
             });
         }
+    }
+
+    static byte[] fileOf(List<Batch> batches) {
+        return CheckedFile.wrap(FORMAT_VERSION, KeptCalls.BATCHES.encode(batches));
     }
 
     /** Completes once every page that has been written is durable. */

@@ -1,5 +1,6 @@
 package io.surety.cluster.partition;
 
+import io.surety.backup.Cut;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
@@ -112,14 +113,19 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
             return partition.ingest(send.batch(), send.stamp());
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
-        office.serve(PartitionCalls.LEND, partition::lend);
-        office.serve(PartitionCalls.SEQUEL, partition::answer);
+        PartitionCapture capture = new PartitionCapture(links, loop, blocks.id(), partition);
         office.serve(
-                PartitionOrders.SYNC,
-                version -> Async.then(loop, services.control().reached(version), state -> {
-                    context.update(state);
-                    return deleted ? Async.unavailable(groupName + " has left this node") : partition.sync();
-                }));
+                Cut.PARTITION, order -> Async.map(loop, sync(order.version()), _ -> capture.take(order.backupId())));
+        office.serve(PartitionCalls.LEND, capture::lend);
+        office.serve(PartitionCalls.SEQUEL, partition::answer);
+        office.serve(PartitionOrders.SYNC, this::sync);
+    }
+
+    private CompletableFuture<Long> sync(long version) {
+        return Async.then(loop, services.control().reached(version), state -> {
+            context.update(state);
+            return deleted ? Async.unavailable(groupName + " has left this node") : partition.sync();
+        });
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.surety.cluster.partition;
 import io.surety.cluster.services.NodeServices;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedPaths;
 import io.surety.ingest.SpillPlace;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
@@ -46,7 +47,7 @@ public final class SpillFiles implements SpillPlace {
     @Override
     public SlideLog log() {
         if (log == null) {
-            log = SlideLog.open(services.links().platform().disk(), blocks.sideFile("spills"), loop);
+            log = SlideLog.open(services.links().platform().disk(), FeedPaths.spills(blocks.id()), loop);
         }
         return log;
     }

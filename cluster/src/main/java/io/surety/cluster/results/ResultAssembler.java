@@ -1,6 +1,7 @@
 package io.surety.cluster.results;
 
 import io.surety.control.ResultHeader;
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -18,10 +19,12 @@ final class ResultAssembler {
     private final boolean readsRows;
 
     private final TaskRows rows;
+    private final Backups backups;
     private FeedCursor headers;
 
     ResultAssembler(TaskFeeds feeds, TaskEntry task, HashRange share, boolean readsRows) {
         this.task = task;
+        this.backups = feeds.backups();
         this.readsRows = readsRows;
 
         this.rows = new TaskRows(feeds, task, share);
@@ -68,7 +71,8 @@ final class ResultAssembler {
         long nextChange = Math.min(
                 rows.nextPossibleChange(),
                 Objects.requireNonNull(headers.peek()).slide() + 1);
-        return new ResultLines(task.name(), windowEnd, header, globals, view, nextChange);
+        return new ResultLines(
+                task.name(), windowEnd, header, backups.gapsIn(task, windowEnd), globals, view, nextChange);
     }
 
     long heapBytes() {

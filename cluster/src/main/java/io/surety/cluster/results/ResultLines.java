@@ -2,6 +2,7 @@ package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
 import io.surety.control.ResultHeader;
+import io.surety.control.catalog.Backups;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.RowView;
@@ -27,7 +28,14 @@ final class ResultLines {
     private final Map<Form, byte[]> written = new HashMap<>();
     private long writtenBytes;
 
-    ResultLines(String task, long windowEnd, ResultHeader header, Globals globals, RowView view, long nextChange) {
+    ResultLines(
+            String task,
+            long windowEnd,
+            ResultHeader header,
+            List<Backups.Gap> gaps,
+            Globals globals,
+            RowView view,
+            long nextChange) {
         this.windowEnd = windowEnd;
         this.nextChange = nextChange;
         this.withheld = header.coverage().withheld().stream()
@@ -37,7 +45,7 @@ final class ResultLines {
         text(
                 out,
                 "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd
-                        + ",\"quality\":{" + quality(header, globals) + "},\"decided_at\":"
+                        + ",\"quality\":{" + quality(header, globals) + gap(gaps) + "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + header.slideReadings(globals) + ",");
         view.writeHeading(out);
@@ -96,6 +104,13 @@ final class ResultLines {
                 + ",\"complete\":" + coverage.complete() + ",\"coverage\":" + number(coverage.share())
                 + ",\"degraded\":" + degraded + ",\"delayed\":" + delayed
                 + (delayed || degraded ? ",\"cause\":" + Json.MAPPER.writeValueAsString(header.shownCause()) : "");
+    }
+
+    /** Several gaps are shown as one, from the first to the last. */
+    private static String gap(List<Backups.Gap> gaps) {
+        return gaps.isEmpty()
+                ? ""
+                : ",\"gap\":[" + gaps.getFirst().from() + "," + gaps.getLast().to() + "]";
     }
 
     private static String number(double value) {

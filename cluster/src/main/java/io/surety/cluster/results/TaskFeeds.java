@@ -3,6 +3,7 @@ package io.surety.cluster.results;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
@@ -43,6 +44,10 @@ final class TaskFeeds {
         this.storedRows = services.fanIn()
                 .storedRows()
                 .poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, FeedReader.PATIENCE_FOR_KNOWN_MS));
+    }
+
+    Backups backups() {
+        return services.control().map().backups();
     }
 
     FeedCursor cursor(FeedId feed, long after) {

@@ -44,7 +44,7 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
      * @param decided by task id, the last result that was decided before the backup. Those keep their labels.
      */
     public record Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
-        public boolean touches(TaskEntry task, long windowEnd) {
+        boolean touches(TaskEntry task, long windowEnd) {
             return task.streamId() == streamId
                     && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
                     && windowEnd - longestWindowSeconds(task.plan()) < to;
@@ -106,6 +106,11 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
                 .filter(gap -> gap.streamId == streamId)
                 .mapToLong(Gap::to)
                 .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** The gaps that a result's window overlaps, oldest first. */
+    public List<Gap> gapsIn(TaskEntry task, long windowEnd) {
+        return gaps.stream().filter(gap -> gap.touches(task, windowEnd)).toList();
     }
 
     long highestFloor(String family) {

@@ -66,6 +66,11 @@ public final class FeedReader {
         return orInPieces(feed, links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE)));
     }
 
+    /** At least one slide of history that no commit or result waits for, when a replica has time to spare. */
+    public CompletableFuture<Span> readAtLeisure(FeedId feed, long after, long through) {
+        return Copying.fetch(links, directory.hosts(feed), new Copying.First(new Request(feed, after, through), false));
+    }
+
     /** Fetches the large value at which a read has stopped, if it has. */
     public CompletableFuture<Span> orInPieces(FeedId feed, CompletableFuture<Span> read) {
         return read.thenCompose(span -> span.through() > span.after()

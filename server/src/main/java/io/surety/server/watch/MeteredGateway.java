@@ -168,6 +168,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<byte[]> backupStep(String step, byte[] request) {
+        return node.backupStep(step, request);
+    }
+
+    @Override
     public KeptBatches kept() {
         return node.kept();
     }

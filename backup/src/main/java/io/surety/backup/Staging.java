@@ -1,0 +1,147 @@
+package io.surety.backup;
+
+import io.surety.api.NodeAddress;
+import io.surety.consensus.store.SnapshotFiles;
+import io.surety.control.catalog.NodeSize;
+import io.surety.mesh.Async;
+import io.surety.mesh.Formation;
+import io.surety.platform.Disk;
+import io.surety.platform.DiskFile;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * An empty node's side of a restore. Its files wait in a folder that is named for the new cluster, and are used only if the
+ * node comes to belong to that one. So a restore that stops half way leaves it as good as empty.
+ */
+public final class Staging {
+    private static final String DIRECTORY = "restore";
+    private static final String BEGUN = "begun";
+    private static final String LOGS = "raft";
+
+    private final Platform platform;
+    private final Disk disk;
+    private final Loop loop;
+    private final NodeAddress self;
+    private final Formation formation;
+    private volatile long formedAs;
+
+    public Staging(Platform platform, NodeAddress self, Formation formation, StepServer server) {
+        this.platform = platform;
+        this.disk = platform.disk();
+        this.loop = StepServer.loopOf(platform);
+        this.self = self;
+        this.formation = formation;
+        server.serve(RestoreSteps.BEGIN, loop, id -> writing(() -> begin(id)));
+        server.serve(RestoreSteps.OFFER, loop, this::offer);
+        server.serve(RestoreSteps.WRITE, loop, chunk -> writing(() -> write(chunk)));
+        server.serve(RestoreSteps.SEED, loop, seed -> writing(() -> seed(seed)));
+        server.serve(RestoreSteps.FORM, platform.mainLoop(), this::form);
+    }
+
+    /** Called on the main loop at every start, once the node knows its cluster and before it opens any log or feed. */
+    public void adopt(long clusterId) {
+        formedAs = clusterId;
+        if (!disk.list(DIRECTORY).isEmpty()) {
+            // The logs go last, since they vouch for the rest.
+            for (String name : List.of(BackupIndex.FEEDS, BackupIndex.KEPT, LOGS)) {
+                disk.move(folderOf(clusterId) + "/" + name, name);
+            }
+            disk.delete(DIRECTORY);
+        }
+    }
+
+    private CompletableFuture<Void> begin(long clusterId) {
+        requireUnformed();
+        if (Stream.of(BackupIndex.FEEDS, BackupIndex.KEPT, LOGS).anyMatch(disk.list("")::contains)) {
+            throw conflict("has data in its directory; start it on an empty one");
+        }
+        disk.list(DIRECTORY).stream()
+                .map(name -> DIRECTORY + "/" + name)
+                .filter(folder -> !folder.equals(folderOf(clusterId)))
+                .forEach(disk::delete);
+        return disk.replace(folderOf(clusterId) + "/" + BEGUN, new byte[0]);
+    }
+
+    private CompletableFuture<RestoreSteps.Offer> offer(long clusterId) {
+        var _ = begunFolder(clusterId);
+        return CompletableFuture.completedFuture(new RestoreSteps.Offer(
+                self,
+                new NodeSize(platform.heapBytes(), platform.cpu().cores()),
+                disk.freeBytes(),
+                platform.clock().wallMs()));
+    }
+
+    private CompletableFuture<Void> write(RestoreSteps.Chunk chunk) {
+        try (DiskFile file = disk.open(begunFolder(chunk.clusterId()) + "/" + chunk.path())) {
+            if (file.size() < chunk.offset()) {
+                throw conflict("has lost part of " + chunk.path());
+            }
+            file.write(chunk.offset(), chunk.bytes(), 0, chunk.bytes().length);
+            return file.force();
+        }
+    }
+
+    private CompletableFuture<Void> seed(RestoreSteps.Seed seed) {
+        String folder = begunFolder(seed.clusterId());
+        byte[] state = disk.read(folder + "/" + BackupIndex.pathOfGroup(seed.group()));
+        if (state == null) {
+            throw conflict("has lost the snapshot of " + seed.group());
+        }
+        return SnapshotFiles.found(disk, folder, seed.group(), seed.voters(), state);
+    }
+
+    private CompletableFuture<Boolean> form(RestoreSteps.Form form) {
+        if (formedAs == form.clusterId()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return Async.then(
+                platform.mainLoop(),
+                Async.call(loop, () -> offer(form.clusterId())),
+                _ -> formation.form(form.nodes(), form.singleMachine(), form::clusterId));
+    }
+
+    /** The node holds nothing yet that a failed write could leave in doubt, so it says why, and need not halt. */
+    private CompletableFuture<Boolean> writing(Supplier<CompletableFuture<Void>> work) {
+        return CompletableFuture.completedFuture(true)
+                .thenCompose(_ -> work.get())
+                .handle((_, failure) -> {
+                    if (failure == null) {
+                        return true;
+                    }
+                    throw failure.getCause() instanceof UncheckedIOException cause
+                            ? new SuretyException(ErrorCode.INTERNAL, "node " + self.id() + ": " + cause.getMessage())
+                            : Async.expected(failure);
+                });
+    }
+
+    private String begunFolder(long clusterId) {
+        requireUnformed();
+        if (!disk.list(folderOf(clusterId)).contains(BEGUN)) {
+            throw conflict("has lost what this restore had sent it, or has begun another");
+        }
+        return folderOf(clusterId);
+    }
+
+    private void requireUnformed() {
+        if (formedAs != 0) {
+            throw conflict("already belongs to cluster " + Long.toHexString(formedAs)
+                    + ". A restore needs nodes on empty directories, which no node of an earlier cluster can reach");
+        }
+    }
+
+    private SuretyException conflict(String what) {
+        return new SuretyException(ErrorCode.CONFLICT, "node " + self.id() + " " + what);
+    }
+
+    private static String folderOf(long clusterId) {
+        return DIRECTORY + "/" + Long.toHexString(clusterId);
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs backups and restores over HTTP. */
+package io.surety.cli.backup;

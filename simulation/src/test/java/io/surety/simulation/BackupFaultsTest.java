@@ -1,0 +1,84 @@
+package io.surety.simulation;
+
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Nodes fail at random steps of a backup and of its restore, while the stream is changed and split. */
+class BackupFaultsTest {
+    private static final List<String> BACKUP_STEPS = List.of("cut", "piece", "slides");
+    private static final List<String> RESTORE_STEPS = List.of("write", "seed", "form");
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("surety.backup.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyReadingThatWasAcknowledgedBeforeTheBackupIsRestored(long seed) {
+        BackedUpFleet fleet = new BackedUpFleet(seed, 3 + (int) (seed % 3));
+        RandomGenerator random = fleet.simulation.random();
+        SimulatedCluster old = fleet.cluster;
+        fleet.start(", partitions: 3, max_rate: 44");
+        var _ = fleet.startApplying(", partitions: " + random.nextInt(3, 7) + ", max_rate: " + random.nextInt(44, 46));
+        fleet.simulation.runFor(random.nextBoolean() ? random.nextInt(30) : random.nextInt(12_000));
+
+        BackupMachine operator = new BackupMachine(fleet.simulation);
+        operator.stepDelayMs = random.nextInt(1, 300);
+        int victim = random.nextInt(old.size());
+        operator.at(
+                pick(BACKUP_STEPS, random),
+                1,
+                () -> fleet.simulation.schedule(random.nextInt(20), () -> {
+                    switch (random.nextInt(4)) {
+                        case 0 -> old.machine(victim).powerLoss();
+                        case 1 -> old.machine(victim).pause(random.nextInt(100, 20_000));
+                        case 2 ->
+                            fleet.simulation
+                                    .network()
+                                    .isolate(old.machine(victim).address());
+                        default -> restart(old, victim, random.nextBoolean());
+                    }
+                }));
+        fleet.promise();
+        operator.backUp(old);
+        fleet.run(random.nextInt(3));
+        fleet.sending = false;
+        IntStream.range(0, old.size())
+                .mapToObj(old::machine)
+                .filter(SimulatedMachine::isUp)
+                .forEach(SimulatedMachine::kill);
+
+        SimulatedCluster restored = operator.emptyNodes(random.nextInt(3, 6));
+        operator.at(
+                pick(RESTORE_STEPS, random),
+                1,
+                () -> fleet.simulation.schedule(
+                        random.nextInt(20), () -> restart(restored, random.nextInt(restored.size()), false)));
+        operator.restoreOnto(restored);
+        fleet.simulation.runFor(random.nextInt(400, 1_500));
+        restart(restored, random.nextInt(restored.size()), true);
+        restored.awaitServing();
+        fleet.moveTo(restored);
+        fleet.sending = true;
+        fleet.run(15);
+
+        fleet.check(fleet.first(), fleet.now() - 4);
+    }
+
+    private static void restart(SimulatedCluster cluster, int node, boolean empty) {
+        cluster.machine(node).powerLoss();
+        if (empty) {
+            cluster.machine(node).disk().wipe();
+        }
+        cluster.restart(node);
+    }
+
+    private static String pick(List<String> steps, RandomGenerator random) {
+        return steps.get(random.nextInt(steps.size()));
+    }
+}
