@@ -29,6 +29,12 @@
       <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
+      <!-- For the names that zones had in the past, which the JDK lacks. -->
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.1</version>
+    </dependency>
+    <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
     </dependency>

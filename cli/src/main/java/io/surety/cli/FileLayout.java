@@ -73,6 +73,20 @@ final class FileLayout {
     @Nullable
     String repeatedHour;
 
+    @Option(
+            names = "--doubtful-hour",
+            paramLabel = "HOUR",
+            description = "first or second: where such times belong if the order does not show it. Or refuse.")
+    @Nullable
+    String doubtfulHour;
+
+    @Option(
+            names = "--quotes",
+            paramLabel = "KIND",
+            description = "text or rows: what lines inside quotes are, if they could be read as readings.")
+    @Nullable
+    String quotes;
+
     @Option(names = "--set", paramLabel = "COLUMN=VALUE", description = "A constant for a column that the file lacks.")
     Map<String, String> constants = new LinkedHashMap<>();
 
@@ -106,6 +120,8 @@ final class FileLayout {
                 TextOptions.RepeatedHour.named(repeatedHour),
                 filled,
                 autoSequence,
-                keepText);
+                keepText,
+                TextOptions.DoubtfulHour.named(doubtfulHour),
+                TextOptions.Quotes.named(quotes));
     }
 }

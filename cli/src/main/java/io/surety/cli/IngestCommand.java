@@ -3,6 +3,7 @@ package io.surety.cli;
 import io.surety.api.ClusterStatus;
 import io.surety.cli.http.Documents;
 import io.surety.cli.ingest.Destination;
+import io.surety.cli.ingest.Inputs;
 import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
@@ -15,7 +16,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.server.text.Chunk;
-import io.surety.server.text.TextOptions;
+import io.surety.server.text.Text;
 import io.surety.server.text.TextReader;
 import io.surety.server.text.TextSeries;
 import java.io.IOException;
@@ -25,8 +26,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -105,10 +108,13 @@ final class IngestCommand implements Callable<Integer> {
                     Load load = replay
                             ? new Replay(writer.schema(), clockMs, destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
-                TextSeries texts = new TextSeries();
-                for (int file = 0; file < sources.size(); file++) {
-                    read(file, sources.get(file), texts, load, writer.schema());
-                }
+                readAll(
+                        sources,
+                        load,
+                        writer.schema(),
+                        status.streams().stream()
+                                .anyMatch(each -> each.name().equals(stream)
+                                        && each.clock().equals("wall")));
                 load.finish();
             } finally {
                 System.out.print(report.summary());
@@ -133,15 +139,37 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private void read(int file, Source source, TextSeries texts, Load load, StreamSchema schema)
+    private void readAll(List<Source> sources, Load load, StreamSchema schema, boolean wallClock)
             throws IOException, InterruptedException {
-        TextReader.Format format = Objects.requireNonNullElse(layout.format, source.formatByName());
+        try (Inputs inputs = new Inputs()) {
+            List<Text> texts = new ArrayList<>();
+            for (Source source : sources) {
+                if (replay) {
+                    inputs.keep(source, scratchDirectory());
+                }
+                texts.add(new Text(
+                        Objects.requireNonNullElse(layout.format, source.formatByName()),
+                        () -> inputs.openAgain(source),
+                        0,
+                        layout.toOptions(source, refusedFile != null),
+                        inputs.isLive(source)));
+            }
+            TextSeries series = new TextSeries(
+                    schema,
+                    texts,
+                    () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
+            for (int file = 0; file < sources.size(); file++) {
+                read(file, sources.get(file), inputs, series, load);
+            }
+        }
+    }
+
+    private static void read(int file, Source source, Inputs inputs, TextSeries texts, Load load)
+            throws IOException, InterruptedException {
         // A row from a pipe must not go late while it waits for others. The client merges the small sends.
-        boolean live = source.live() && !replay;
-        int chunkRows = live ? 1 : CHUNK_ROWS;
-        TextOptions options = layout.toOptions(source, refusedFile != null);
-        try (InputStream in = source.open()) {
-            TextReader reader = texts.openNext(format, in, schema, options, live);
+        int chunkRows = inputs.isLive(source) ? 1 : CHUNK_ROWS;
+        try (InputStream in = inputs.open(source)) {
+            TextReader reader = texts.open(file, in);
             for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
                 load.add(file, chunk);
             }
@@ -161,7 +189,7 @@ final class IngestCommand implements Callable<Integer> {
                 skipOld,
                 notesDirectory(status, writer),
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
-                directory("TMPDIR", System.getProperty("java.io.tmpdir")),
+                scratchDirectory(),
                 Instant.now(),
                 System.err::println);
     }
@@ -170,6 +198,10 @@ final class IngestCommand implements Callable<Integer> {
     private static Path notesDirectory(ClusterStatus status, StreamWriter writer) {
         Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
         return state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId());
+    }
+
+    private static Path scratchDirectory() {
+        return directory("TMPDIR", System.getProperty("java.io.tmpdir"));
     }
 
     private static Path directory(String variable, String byDefault) {

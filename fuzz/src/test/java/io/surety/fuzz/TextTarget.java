@@ -10,7 +10,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -135,7 +134,7 @@ final class TextTarget {
     private static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
         Chunk chunk;
         try {
-            chunk = all(TextReader.open(format, new ByteArrayInputStream(text), schema, options));
+            chunk = all(TextReader.open(format, text, schema, options));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

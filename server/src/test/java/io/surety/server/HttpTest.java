@@ -134,6 +134,26 @@ class HttpTest {
     }
 
     @Test
+    void aGzippedFileNeedsNoHeader() throws IOException {
+        assertThat(call(READINGS, gzip("ts,home,load\n1,1,1\n"), CSV)).contains("\"saved\":1");
+    }
+
+    @Test
+    void aDoubtIsSettledByTheWholeBodyOrByAnOption() throws IOException {
+        assertThat(call(READINGS, gzip("ts\thome\tload\n1\t1\t1.500\n1\t2\t950\n"), CSV))
+                .contains("\"saved\":1", "\"first\":1,\"last\":1", "option decimal-comma");
+        String quoted = "ts,home,load,note\n1,3,1,\"x\n1,4,1,5\"\n";
+        assertThat(call(READINGS, quoted, CSV)).contains("\"refused\":2", "lines 2 to 3", "option quotes");
+        assertThat(call(READINGS + "?quotes=text", quoted, CSV)).contains("\"saved\":1", "\"refused\":0");
+    }
+
+    @Test
+    void aBodyWithNoLineEndsIsNotSkippedAsATitle() throws IOException {
+        assertThat(call(READINGS + "?skip=1&columns=ts,home,load", "a,b,c1,1,1", CSV))
+                .contains(" 400 ", "--data-binary");
+    }
+
+    @Test
     void theEarlierRowWinsAcrossBatches() throws IOException {
         AtomicInteger calls = new AtomicInteger();
         gateway.beforeIngest = () -> new CompletableFuture<Void>()

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -77,7 +76,7 @@ public record Source(String path) {
 
     /** Its text, inflated if it is gzipped. A terminal shows how much of a file has been read. */
     public InputStream open() throws IOException {
-        InputStream raw = isStandardInput() ? System.in : new FileInputStream(path);
+        InputStream raw = openRaw();
         if (!live()
                 && Optional.ofNullable(System.console())
                         .filter(Console::isTerminal)
@@ -91,9 +90,17 @@ public record Source(String path) {
                             .setUnit(" KiB", 1024)
                             .clearDisplayOnFinish());
         }
+        return inflated(raw);
+    }
+
+    InputStream openRaw() throws IOException {
+        return isStandardInput() ? System.in : new FileInputStream(path);
+    }
+
+    static InputStream inflated(InputStream raw) throws IOException {
         InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
         in.mark(2);
-        boolean gzipped = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+        boolean gzipped = Gzip.beginsWith(in.read(), in.read());
         in.reset();
         return gzipped ? Gzip.inflate(in) : in;
     }

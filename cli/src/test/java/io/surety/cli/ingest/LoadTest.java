@@ -15,7 +15,6 @@ import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -200,8 +199,8 @@ class LoadTest {
         try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
                 Load load = new Replay(stream.schema, stream.clockMs, stream, report, settings)) {
             for (int file = 0; file < files.length; file++) {
-                InputStream in = new ByteArrayInputStream(files[file].getBytes(UTF_8));
-                TextReader reader = TextReader.open(TextReader.Format.CSV, in, stream.schema, OPTIONS);
+                TextReader reader =
+                        TextReader.open(TextReader.Format.CSV, files[file].getBytes(UTF_8), stream.schema, OPTIONS);
                 for (Chunk chunk = reader.read(4); chunk.rows() > 0; chunk = reader.read(4)) {
                     load.add(file, chunk);
                 }

@@ -27,10 +27,10 @@ final class Body {
     private static final long LARGE_BYTES = 64 << 10;
     private static final int USUAL_INFLATION = 4;
 
-    private final List<InputStream> pieces = new ArrayList<>();
+    private final List<byte[]> pieces = new ArrayList<>();
     private final MemoryBudget.Lease lease;
     private final long maxBytes;
-    private final boolean gzip;
+    private boolean gzip;
     private long bytes;
 
     /** Refuses at once what the headers show cannot be taken. */
@@ -60,7 +60,10 @@ final class Body {
                 lease.requireRoomToSpare(piece.readableBytes());
             }
             lease.take((long) piece.readableBytes() + PIECE_OVERHEAD_BYTES);
-            pieces.add(new ByteArrayInputStream(ByteBufUtil.getBytes(piece)));
+            pieces.add(ByteBufUtil.getBytes(piece));
+            // A gzipped file is often sent as it is, with no Content-Encoding.
+            byte[] first = pieces.getFirst();
+            gzip |= bytes > 1 && Gzip.beginsWith(first[0], first.length > 1 ? first[1] : pieces.get(1)[0]);
         }
     }
 
@@ -82,8 +85,10 @@ final class Body {
         return lease;
     }
 
+    /** From its start, each time. */
     InputStream open() throws IOException {
-        InputStream raw = new SequenceInputStream(Collections.enumeration(pieces));
+        InputStream raw = new SequenceInputStream(Collections.enumeration(
+                pieces.stream().map(ByteArrayInputStream::new).toList()));
         return !gzip
                 ? raw
                 : BoundedInputStream.builder()

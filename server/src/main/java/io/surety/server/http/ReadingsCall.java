@@ -1,6 +1,7 @@
 package io.surety.server.http;
 
 import io.netty.handler.codec.http.HttpUtil;
+import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -9,8 +10,10 @@ import io.surety.server.request.Arrival;
 import io.surety.server.request.Merger;
 import io.surety.server.request.Summary;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.Text;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
+import io.surety.server.text.TextSeries;
 import io.surety.server.watch.MeteredGateway;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -36,6 +40,8 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
             "decimal_comma",
             "decimal_point",
             "repeated_hour",
+            "doubtful_hour",
+            "quotes",
             "time_format",
             "time_zone",
             "set",
@@ -65,7 +71,9 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
     private CompletableFuture<Summary> save(
             Body body, TextReader.Format format, TextOptions options, StreamRoute route, Arrival arrival) {
         try (InputStream in = body.open()) {
-            TextReader reader = TextReader.open(format, in, body.bytes(), route.schema(), options);
+            Text text = new Text(format, body::open, body.bytes(), options, false);
+            TextReader reader =
+                    new TextSeries(route.schema(), List.of(text), () -> wallClockMs(route, arrival)).open(0, in);
             int chunkRows = Frame.maxRows(route.schema());
             Chunk first = reader.read(chunkRows);
             if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
@@ -80,6 +88,13 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
         } catch (IOException e) {
             throw Body.unreadable(e);
         }
+    }
+
+    private static OptionalLong wallClockMs(StreamRoute route, Arrival arrival) {
+        long clockMs = arrival.streams().clockMs(route.id());
+        return clockMs == StreamsView.UNKNOWN_CLOCK || arrival.streams().hasManualClock(route.id())
+                ? OptionalLong.empty()
+                : OptionalLong.of(clockMs);
     }
 
     private static TextReader.Format format(Request request) {
@@ -115,7 +130,9 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
                     TextOptions.RepeatedHour.named(parameters.text("repeated_hour")),
                     constants(parameters.list("set")),
                     parameters.flag("auto_sequence"),
-                    false);
+                    false,
+                    TextOptions.DoubtfulHour.named(parameters.text("doubtful_hour")),
+                    TextOptions.Quotes.named(parameters.text("quotes")));
         } catch (DateTimeException e) {
             throw Parameters.bad("time_zone: " + e.getMessage());
         } catch (IllegalArgumentException e) {

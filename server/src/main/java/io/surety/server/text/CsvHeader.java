@@ -39,7 +39,18 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         return best;
     }
 
-    static long count(String text, char wanted) {
+    /** Advice for a row with too few fields, if another separator would give it as many. */
+    static String otherSeparatorIn(String row, char separator) {
+        for (char other : new char[] {';', '\t', '|', ','}) {
+            if (other != separator && count(row, other) >= Math.max(1, count(row, separator))) {
+                return ": it has " + (count(row, other) + 1) + " at " + (other == '\t' ? "tabs" : "'" + other + "'")
+                        + ", so use the option separator, and name every field";
+            }
+        }
+        return "";
+    }
+
+    private static long count(String text, char wanted) {
         return text.chars().filter(each -> each == wanted).count();
     }
 
@@ -88,6 +99,14 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         return separator == ' ' && known < 2 ? 0 : known;
     }
 
+    /** Whether a line has names of columns, and digits outside them, as a header does that rows have been run into. */
+    static boolean mayHoldRows(List<String> names, RowBuilder rows) {
+        return names.stream().anyMatch(name -> rows.column(name) != RowBuilder.IGNORED)
+                && names.stream()
+                        .anyMatch(name -> rows.column(name) == RowBuilder.IGNORED
+                                && name.chars().anyMatch(Character::isDigit));
+    }
+
     static CsvHeader of(List<String> names, RowBuilder rows, boolean fromOption) {
         int[] columnOfField = new int[names.size()];
         Arrays.setAll(columnOfField, field -> rows.column(names.get(field)));
@@ -132,12 +151,16 @@ record CsvHeader(int[] columnOfField, int namedFields) {
     }
 
     private static String advice(List<String> names, int[] columnOfField, boolean fromOption) {
-        if (fromOption || Arrays.stream(columnOfField).anyMatch(column -> column != RowBuilder.IGNORED)) {
+        if (fromOption && names.size() == 1 && names.getFirst().strip().matches(".*[;|\\s].*")) {
+            return "put commas between its names, whatever separates the fields";
+        } else if (fromOption || Arrays.stream(columnOfField).anyMatch(column -> column != RowBuilder.IGNORED)) {
             return "name every field with the option columns (and skip=1 to pass over a header), or give a constant with the option set";
         }
         String start = names.getFirst().toLowerCase(Locale.ROOT);
         if (start.startsWith("pk\u0003\u0004")) {
             return "this is a workbook or a zip archive, so save or unpack it as CSV";
+        } else if (start.startsWith("\u001f") && Decoding.lostBytes(start)) {
+            return Gzip.NOT_INFLATED;
         } else if (start.startsWith("{") || start.startsWith("[")) {
             return "this looks like JSON, which is read as the format ndjson";
         }

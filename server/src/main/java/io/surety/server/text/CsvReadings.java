@@ -7,13 +7,16 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.text.TextOptions.Quotes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,9 @@ final class CsvReadings implements TextReader {
     private static final int MAX_HEADER_FIELDS = 1 << 14;
     private static final String STRAY_QUOTE =
             "the row has a stray quote: a quoted field ends at its closing quote, and a quote inside it is doubled";
+    private static final String QUOTED_ROWS = Chunk.TWO_WAYS
+            + ", as a quoted text with readings in it or as rows between stray quotes: use the option quotes";
+    private static final String ONE_LINE = "the text has no line end, and so no rows: " + Lines.ENDS_DROPPED;
 
     private final Lines lines;
     private final RowBuilder rows;
@@ -38,6 +44,12 @@ final class CsvReadings implements TextReader {
 
     private long linesBeforeParser;
     private long line;
+    private @Nullable QuotedLines quotedLines;
+    /** The lines of a record in doubt that have yet to be refused, from {@link #line} on. */
+    private Iterator<String> doubtfulLines = Collections.emptyIterator();
+
+    private String doubt = "";
+    private boolean oneLine;
 
     /** @param live whether rows go late while the reader waits for more text */
     CsvReadings(Lines lines, RowBuilder rows, TextOptions options, boolean live) {
@@ -55,19 +67,34 @@ final class CsvReadings implements TextReader {
         fields.plainFields = Arrays.stream(found.columnOfField())
                 .takeWhile(column -> column >= 0)
                 .toArray();
-        lines.giveUpOn(record -> live && isQuoteOpenOverRows(record, found));
+        if (live && options.quotes() != Quotes.TEXT) {
+            lines.giveUpOn(this::isQuoteOpenOverRows);
+        }
     }
 
     /** Rows from a pipe would go late while the parser waited for that quote to close. */
-    private boolean isQuoteOpenOverRows(String record, CsvHeader header) {
-        List<String> later = record.substring(0, Math.max(record.lastIndexOf('\n'), record.lastIndexOf('\r')) + 1)
+    private boolean isQuoteOpenOverRows(String record) {
+        String later = record.substring(0, Math.max(record.lastIndexOf('\n'), record.lastIndexOf('\r')) + 1)
                 .lines()
                 .skip(1)
-                .filter(each -> !each.isBlank())
-                .toList();
-        return !later.isEmpty()
-                && CsvHeader.count(record, '"') % 2 == 1
-                && later.stream().allMatch(each -> CsvHeader.count(each, separator) + 1 >= header.namedFields());
+                .collect(Collectors.joining("\n"));
+        return !later.isEmpty() && quotedLines().hideReading(later, null);
+    }
+
+    private QuotedLines quotedLines() {
+        if (quotedLines == null) {
+            RowBuilder scratch = rows.scratch();
+            scratch.separatedBy(separator);
+            // A line that lacks only fields that nothing reads still has a reading.
+            CsvHeader lenient = new CsvHeader(Objects.requireNonNull(header).columnOfField(), 0);
+            quotedLines = new QuotedLines(text -> {
+                CsvReadings reader = new CsvReadings(new Lines(text), scratch, options, false);
+                reader.separator = separator;
+                reader.setHeader(lenient);
+                return reader;
+            });
+        }
+        return quotedLines;
     }
 
     @Override
@@ -76,6 +103,10 @@ final class CsvReadings implements TextReader {
             start();
         }
         while (rows.rows() < maxRows) {
+            if (doubtfulLines.hasNext()) {
+                refuseDoubtfulLine();
+                continue;
+            }
             try {
                 if (!Objects.requireNonNull(records).hasNext()) {
                     rows.cancel();
@@ -102,6 +133,16 @@ final class CsvReadings implements TextReader {
     }
 
     private void start() throws IOException {
+        if (separator != 0) {
+            parseFrom(1);
+            return;
+        }
+        // A header alone is an empty text, but any reading that has been run into it brings a digit.
+        oneLine = lines.hasNoLineEnd()
+                && Objects.requireNonNull(lines.get(1)).chars().anyMatch(Character::isDigit);
+        if (oneLine && options.skipLines() > 0) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, ONE_LINE);
+        }
         long first = options.skipLines();
         String text;
         do {
@@ -114,9 +155,7 @@ final class CsvReadings implements TextReader {
             first++;
         }
         separator = stated != null ? stated : CsvHeader.separatorOf(text == null ? "" : text, options, rows);
-        if (separator != ',') {
-            rows.allowDecimalCommas(separator == ';');
-        }
+        rows.separatedBy(separator);
         parseFrom(first);
     }
 
@@ -140,16 +179,61 @@ final class CsvReadings implements TextReader {
             rows.cancel();
         } else if (header == null) {
             rows.cancel();
-            setHeader(CsvHeader.of(fields.names, rows, false));
-        } else if (fields.count >= header.namedFields()
-                && fields.lastFilled < header.columnOfField().length
-                && !fields.quotedLines.areRows(header.namedFields())) {
+            takeHeader();
+        } else if (fields.lineEnds > 0 && options.quotes() != Quotes.TEXT) {
+            endRecordOfLines(header);
+        } else if (fits(header)) {
             rows.end();
-        } else if (fields.quotedLines.any()) {
-            passStrayQuote();
         } else {
             refuseLine(shapeProblem(header.namedFields()));
         }
+    }
+
+    private void takeHeader() throws IOException {
+        if (oneLine && CsvHeader.mayHoldRows(fields.names, rows)) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, ONE_LINE);
+        }
+        setHeader(CsvHeader.of(fields.names, rows, false));
+        if (fields.lineEnds > 0
+                && options.quotes() != Quotes.TEXT
+                && quotedLines().hideReading(lines.record(line, fields.lineEnds + 1), null)) {
+            throw badHeader(options.quotes() == null ? "it " + QUOTED_ROWS : STRAY_QUOTE);
+        }
+    }
+
+    private SuretyException badHeader(String cause) {
+        return new SuretyException(ErrorCode.BAD_REQUEST, "cannot read the header on line " + line + ": " + cause);
+    }
+
+    private boolean fits(CsvHeader header) {
+        return fields.count >= header.namedFields() && fields.lastFilled < header.columnOfField().length;
+    }
+
+    private void endRecordOfLines(CsvHeader header) throws IOException {
+        if (!fits(header)) {
+            passStrayQuote();
+            return;
+        }
+        String record = lines.record(line, fields.lineEnds + 1);
+        if (!fields.linesInValue && !quotedLines().hideReading(record, rows.values())) {
+            rows.end();
+        } else if (fields.linesInValue || options.quotes() == Quotes.ROWS) {
+            passStrayQuote();
+        } else {
+            rows.cancel();
+            doubt = "lines " + line + " to " + (line + fields.lineEnds) + " " + QUOTED_ROWS;
+            doubtfulLines = record.lines().iterator();
+        }
+    }
+
+    private void refuseDoubtfulLine() {
+        String text = doubtfulLines.next();
+        if (!text.isBlank()) {
+            rows.begin(line);
+            rows.refuseRow(doubt, text);
+            rows.end();
+        }
+        line++;
     }
 
     private void passStrayQuote() throws IOException {
@@ -159,8 +243,7 @@ final class CsvReadings implements TextReader {
             parseFrom(line);
             return;
         } else if (header == null) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST, "cannot read the header on line " + line + ": " + STRAY_QUOTE);
+            throw badHeader(STRAY_QUOTE);
         }
         rows.countRestart(line, lines.charsReadFrom(line), STRAY_QUOTE);
         rows.begin(line);
@@ -173,13 +256,17 @@ final class CsvReadings implements TextReader {
         rows.end();
     }
 
-    private String shapeProblem(int expected) {
+    private String shapeProblem(int expected) throws IOException {
         int count = fields.count;
         String unfilled = rows.unfilled();
+        String other = count < expected
+                ? CsvHeader.otherSeparatorIn(Objects.requireNonNullElse(lines.get(line), ""), separator)
+                : "";
         return "the row has " + count + (count == 1 ? " field" : " fields") + ", not " + expected
                 + (unfilled.isEmpty() ? "" : ", so it lacks column " + unfilled)
                 + (count > expected ? ": does a value hold the separator, as a decimal comma does?" : "")
-                + (count == 1 ? ": does it need the option separator?" : "");
+                + (oneLine && count >= 2 * expected - 1 ? " Or " + Lines.ENDS_DROPPED : "")
+                + (count == 1 && other.isEmpty() ? ": does it need the option separator?" : other);
     }
 
     /** Takes each record's fields from the parser. */
@@ -191,7 +278,10 @@ final class CsvReadings implements TextReader {
         int count;
         int lastFilled;
         boolean spaceBeforeQuote;
-        final QuotedLines quotedLines = new QuotedLines();
+        int lineEnds;
+        /** Whether a number or a time spans lines, which only a stray quote explains. */
+        boolean linesInValue;
+
         private final StringBuilder timeParts = new StringBuilder();
 
         @Override
@@ -203,7 +293,8 @@ final class CsvReadings implements TextReader {
             count = 0;
             lastFilled = -1;
             spaceBeforeQuote = false;
-            quotedLines.clear();
+            lineEnds = 0;
+            linesInValue = false;
         }
 
         @Override
@@ -226,7 +317,9 @@ final class CsvReadings implements TextReader {
             int from = RowBuilder.skipSpaces(text, offset, offset + length);
             int to = RowBuilder.trimSpaces(text, from, offset + length);
             if (quoted) {
-                countLines(text, offset, offset + length);
+                int ends = countLineEnds(text, offset, offset + length);
+                lineEnds += ends;
+                linesInValue |= ends > 0 && isValue() && countLineEnds(text, from, to) > 0;
             } else if (from == to && separator == ' ') {
                 return;
             }
@@ -242,14 +335,21 @@ final class CsvReadings implements TextReader {
             count++;
         }
 
-        private void countLines(char[] text, int from, int to) {
+        private static int countLineEnds(char[] text, int from, int to) {
+            int ends = 0;
             for (int at = from; at < to; at++) {
-                if (text[at] == '\n' || text[at] == '\r') {
-                    int named = header == null ? 0 : header.namedFields();
-                    quotedLines.add(new String(text, from, to - from), separator, count, named);
-                    return;
-                }
+                ends += Lines.endsLine(text, from, at) ? 1 : 0;
             }
+            return ends;
+        }
+
+        private boolean isValue() {
+            int column = header == null ? RowBuilder.IGNORED : columnIn(header);
+            return column == CsvHeader.PART_OF_TIME || !rows.takesAnyText(column);
+        }
+
+        private int columnIn(CsvHeader header) {
+            return count < header.columnOfField().length ? header.columnOfField()[count] : RowBuilder.IGNORED;
         }
 
         private void addName(String name) {
@@ -262,7 +362,7 @@ final class CsvReadings implements TextReader {
         }
 
         private void addValue(CsvHeader header, char[] text, int from, int to) {
-            int column = count < header.columnOfField().length ? header.columnOfField()[count] : RowBuilder.IGNORED;
+            int column = columnIn(header);
             if (column == CsvHeader.PART_OF_TIME) {
                 timeParts.append(text, from, to - from).append(' ');
             } else if (column == rows.timeColumn() && !timeParts.isEmpty()) {

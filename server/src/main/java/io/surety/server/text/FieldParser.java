@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldParser {
     /** What a column's type means for its text, worked out once. */
-    private record Form(ColumnType type, ColumnType.Kind kind, int scale, RoundingMode rounding, long largest) {
-        Form(ColumnType type, RoundingMode rounding) {
-            this(type, type.kind(), type.scale(), rounding, largest(type));
+    private record Form(
+            ColumnType type, ColumnType.Kind kind, int scale, RoundingMode rounding, long largest, Numbers numbers) {
+        Form(ColumnType type, RoundingMode rounding, Numbers numbers) {
+            this(type, type.kind(), type.scale(), rounding, largest(type), numbers);
         }
 
         private static long largest(ColumnType type) {
@@ -24,19 +25,18 @@ final class FieldParser {
         }
     }
 
-    final Numbers numbers;
     final Times times;
     private final Form[] forms;
 
-    FieldParser(StreamSchema schema, TextOptions options) {
+    FieldParser(StreamSchema schema, TextOptions options, DecimalMarks marks) {
         forms = new Form[schema.columns().size()];
         for (int column = 0; column < forms.length; column++) {
             forms[column] = new Form(
                     schema.columns().get(column).type(),
-                    schema.identifies(column) ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP);
+                    schema.identifies(column) ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP,
+                    new Numbers(marks, column));
         }
-        numbers = new Numbers(options.decimalMark());
-        times = new Times(schema, options, numbers);
+        times = new Times(schema, options, forms[schema.timeColumn()].numbers);
     }
 
     /** Returns null, or why the field cannot be read. */
@@ -53,7 +53,7 @@ final class FieldParser {
         if (form.kind == ColumnType.Kind.TIMESTAMP) {
             return times.parse(text, from, to, values, row);
         }
-        String problem = numbers.parse(text, from, to, form.scale, form.rounding, values, row);
+        String problem = form.numbers.parse(text, from, to, form.scale, form.rounding, values, row);
         if (problem == null
                 && form.largest != Long.MAX_VALUE
                 && (values[row] > form.largest || values[row] < -form.largest)) {

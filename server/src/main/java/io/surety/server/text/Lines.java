@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes text to a parser, and keeps its current record, so that reading can go back to any line of that. */
 final class Lines extends Reader {
     static final int MAX_RECORD_CHARS = 1 << 20;
+    static final String ENDS_DROPPED = "if curl -d has dropped the line ends, use --data-binary";
 
     private static final int FIRST_CAPACITY = 1 << 13;
 
@@ -71,6 +72,29 @@ final class Lines extends Reader {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE, "line " + firstLine + " is longer than " + MAX_RECORD_CHARS + " characters");
         }
+    }
+
+    /** Whether the text is one line with no ending. Call it first. */
+    boolean hasNoLineEnd() throws IOException {
+        String first = get(1);
+        return first != null && start + first.length() == end;
+    }
+
+    /** So many lines that the parser has read, from the start of its record. They all stay kept. */
+    String record(long line, int count) throws IOException {
+        var _ = get(line);
+        int at = start;
+        for (int left = count; at < next; at++) {
+            if (endsLine(text, start, at) && --left == 0) {
+                break;
+            }
+        }
+        return new String(text, start, at - start);
+    }
+
+    /** Whether a line ends at a character of a text that starts at {@code from}. */
+    static boolean endsLine(char[] text, int from, int at) {
+        return text[at] == '\r' || (text[at] == '\n' && (at == from || text[at - 1] != '\r'));
     }
 
     /** Has the next read start with this line. */

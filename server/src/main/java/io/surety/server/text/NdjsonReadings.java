@@ -84,7 +84,8 @@ final class NdjsonReadings implements TextReader {
                     break;
                 }
             } catch (JacksonException e) {
-                refuse("the line is not valid JSON: " + e.getOriginalMessage());
+                boolean gzip = fed - start > 1 && Gzip.beginsWith(buffer[start], buffer[start + 1]);
+                refuse("the line is not valid JSON: " + (gzip ? Gzip.NOT_INFLATED : e.getOriginalMessage()));
             }
         }
         return rows.takeChunk();
@@ -120,7 +121,7 @@ final class NdjsonReadings implements TextReader {
             takeMember(token);
             int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
             if (deeper == 0 && arrayLine == 0 && parser.nextToken() != JsonToken.NOT_AVAILABLE) {
-                refuse(NOT_WHOLE);
+                refuse(NOT_WHOLE + (line == 1 ? ": " + Lines.ENDS_DROPPED : ""));
                 return;
             }
             depth = deeper;
@@ -237,11 +238,15 @@ final class NdjsonReadings implements TextReader {
 
     private boolean nextLine() throws IOException {
         boolean continued = midLine;
+        boolean afterReturn = fed > start && buffer[fed - 1] == '\r';
         start = fed;
+        if (afterReturn && (start < end || refill()) && buffer[start] == '\n') {
+            start++;
+        }
         int length = 0;
         boolean ended = false;
         while (!ended && length < MAX_LINE_BYTES && (start + length < end || refill())) {
-            int at = findLineFeed(start + length);
+            int at = findLineEnd(start + length);
             ended = at < end;
             length = at - start + (ended ? 1 : 0);
         }
@@ -257,19 +262,24 @@ final class NdjsonReadings implements TextReader {
     }
 
     /** Its index, or {@link #end}. Looks at eight bytes at a time. */
-    private int findLineFeed(int from) {
+    private int findLineEnd(int from) {
         int at = from;
         for (; at <= end - Long.BYTES; at += Long.BYTES) {
-            long word = (long) LONGS.get(buffer, at) ^ (EACH_BYTE * '\n');
-            long zeros = (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
+            long word = (long) LONGS.get(buffer, at);
+            long zeros = zerosIn(word ^ (EACH_BYTE * '\n')) | zerosIn(word ^ (EACH_BYTE * '\r'));
             if (zeros != 0) {
                 return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
             }
         }
-        while (at < end && buffer[at] != '\n') {
+        while (at < end && buffer[at] != '\n' && buffer[at] != '\r') {
             at++;
         }
         return at;
+    }
+
+    /** Its lowest set bit is in the word's lowest byte of 0. */
+    private static long zerosIn(long word) {
+        return (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
     }
 
     /** Ends the last line if the input does not. Returns whether there are more bytes. */

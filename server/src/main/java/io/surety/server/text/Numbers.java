@@ -1,6 +1,5 @@
 package io.surety.server.text;
 
-import io.surety.server.text.TextOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -8,41 +7,28 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads decimal text as a scaled integer, exactly. {@link BigDecimal} defines the result; plain numbers skip it. */
+/** Reads one column's decimal text as a scaled integer, exactly. {@link BigDecimal} defines the result; plain numbers skip it. */
 final class Numbers {
     static final int MAX_DIGITS = 19;
     static final String NOT_A_NUMBER = "is not a number";
     static final String EXPONENT = "may have lost digits to its exponent: write it out";
 
     private static final String OUT_OF_RANGE = "is out of range";
-    private static final String TWO_WAYS = Chunk.TWO_WAYS
-            + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point";
     private static final int MAX_CHARS = 1000;
     private static final Pattern ANY_FORM = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,9})?");
-    private static final Pattern THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGITS).toArray();
 
-    private final DecimalMark stated;
-    /** The mark that needs no second look, or 0 if either could group thousands. */
-    private char plainMark;
+    private final DecimalMarks marks;
+    private final int column;
 
-    private boolean eitherMark;
-    private boolean sawComma;
-
-    Numbers(DecimalMark stated) {
-        this.stated = stated;
-        plainMark = stated == DecimalMark.COMMA ? ',' : '.';
+    Numbers(DecimalMarks marks, int column) {
+        this.marks = marks;
+        this.column = column;
     }
 
     static long powerOfTen(int exponent) {
         return POWERS_OF_TEN[exponent];
-    }
-
-    /** Unless a mark is stated, takes a comma for one too, as it can be where commas do not separate fields. */
-    void allowCommas(boolean pointsMayGroup) {
-        eitherMark = stated == DecimalMark.UNSTATED;
-        plainMark = eitherMark && pointsMayGroup ? 0 : plainMark;
     }
 
     /**
@@ -81,10 +67,18 @@ final class Numbers {
         }
         long size = shift >= 0 ? digits * POWERS_OF_TEN[shift] : divide(digits, POWERS_OF_TEN[-shift], rounding);
         values[row] = negative ? -size : size;
-        if (markAt < 0 || text[markAt] == plainMark) {
+        if (markAt < 0) {
+            marks.noteWhole(column);
+            return null;
+        } else if (marks.isPlain(text[markAt])) {
             return null;
         }
-        return checkMark(text[markAt], to - markAt == 4 && isGrouped(new String(text, from, to - from)));
+        return marks.check(text[markAt], mayGroup(text, start, markAt, to), column);
+    }
+
+    /** Whether the one mark among the digits of text[start, to) stands where a mark between thousands could. */
+    private static boolean mayGroup(char[] text, int start, int markAt, int to) {
+        return to - markAt == 4 && markAt > start && markAt - start <= 3 && text[start] != '0';
     }
 
     private static boolean roundsPlainly(boolean negative, RoundingMode rounding) {
@@ -95,22 +89,16 @@ final class Numbers {
         return digits / divisor + (rounding == RoundingMode.HALF_UP && digits % divisor >= divisor / 2 ? 1 : 0);
     }
 
-    private static boolean isGrouped(String text) {
-        return THOUSANDS.matcher(text).matches();
-    }
-
-    private @Nullable String checkMark(char mark, boolean mayGroup) {
-        if (mark == plainMark) {
+    private @Nullable String checkMark(String text) {
+        int markAt = Math.max(text.indexOf(','), text.indexOf('.'));
+        if (markAt < 0) {
+            marks.noteWhole(column);
             return null;
-        } else if (eitherMark) {
-            // Whoever writes decimal commas may write points between thousands, and whoever writes 1.5 does not.
-            sawComma |= mark == ',';
-            plainMark = sawComma || mayGroup ? 0 : '.';
-            return mayGroup ? TWO_WAYS : null;
         }
-        return mark == ','
-                ? "has a comma: if that is the decimal mark, use the option decimal-comma"
-                : "has a point, but the option decimal-comma is set";
+        int start = text.startsWith("+") || text.startsWith("-") ? 1 : 0;
+        boolean exponent = text.indexOf('e') >= 0 || text.indexOf('E') >= 0;
+        return marks.check(
+                text.charAt(markAt), !exponent && mayGroup(text.toCharArray(), start, markAt, text.length()), column);
     }
 
     private @Nullable String parseAnyForm(String text, int scale, RoundingMode rounding, long[] values, int row) {
@@ -122,7 +110,7 @@ final class Numbers {
         if (!ANY_FORM.matcher(text).matches()) {
             return comma && point ? "has a comma and a point: save it with no mark between thousands" : NOT_A_NUMBER;
         }
-        String wrongMark = comma || point ? checkMark(comma ? ',' : '.', isGrouped(text)) : null;
+        String wrongMark = checkMark(text);
         if (wrongMark != null) {
             return wrongMark;
         }

@@ -1,57 +1,47 @@
 package io.surety.server.text;
 
-import java.util.Arrays;
-import java.util.regex.Pattern;
+import io.surety.protocol.ReadingBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The lines inside one CSV record's quoted fields. They are a user's text, or the rows between two stray quotes. */
+/** Tells whether the lines of one CSV record may be rows between two stray quotes, and not a user's text. */
 final class QuotedLines {
-    /** Blank lines hold no row. */
-    private static final Pattern LINE_ENDS = Pattern.compile("[\r\n]++");
+    private final Function<String, TextReader> readerOf;
 
-    private static final Pattern SPACES = Pattern.compile(" ++");
-
-    /** A note may quote a few rows, or have some lines like them by chance. */
-    private static final int MANY_ROWS = 20;
-
-    private int lineEnds;
-    private int separators;
-    private boolean mostlyRows;
-
-    void clear() {
-        lineEnds = 0;
-        separators = 0;
-        mostlyRows = false;
+    /** @param readerOf reads lines as rows of the record's own text */
+    QuotedLines(Function<String, TextReader> readerOf) {
+        this.readerOf = readerOf;
     }
 
-    /** Takes a quoted field that has a line end, at a place among so many fields. */
-    void add(String field, char separator, int place, int fields) {
-        int[] counts = Arrays.stream(LINE_ENDS.split(field, -1))
-                .mapToInt(line -> separatorsIn(line, separator))
-                .toArray();
-        int last = counts.length - 1;
-        lineEnds += last;
-        int[] whole = Arrays.copyOfRange(counts, 1, last);
-        // Rows would begin with the fields after this one, and end with those before it.
-        boolean endsFit = counts[0] >= fields - 1 - place && counts[last] >= place;
-        // Any prose has enough spaces.
-        if (separator != ' ' && (endsFit || Arrays.stream(whole).anyMatch(count -> count >= fields - 1))) {
-            separators += Arrays.stream(counts).sum();
+    /**
+     * Whether the lines, without their quotes, have a reading besides the record's own.
+     *
+     * @param own that reading's values; empty if it is invalid, and null if the lines have none of their own
+     */
+    boolean hideReading(String lines, @Nullable List<Object> own) {
+        TextReader reader = readerOf.apply(lines.replace("\"", ""));
+        boolean ownSeen = false;
+        try {
+            for (Chunk line = reader.read(1); line.rows() > 0; line = reader.read(1)) {
+                ReadingBatch reading = line.readings();
+                boolean valid = reading.size() > 0;
+                // The rest of the text may settle a doubt that one line cannot.
+                if (valid || line.invalid().getFirst().detail().contains(Chunk.TWO_WAYS)) {
+                    if (ownSeen
+                            || own == null
+                            || (valid && !own.equals(reading.valuesOf(0, IntStream.range(0, own.size()))))) {
+                        return true;
+                    }
+                    ownSeen = true;
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        long likeRows =
-                Arrays.stream(whole).filter(count -> count == fields - 1).count();
-        mostlyRows |= likeRows >= MANY_ROWS && 2 * likeRows >= last;
-    }
-
-    boolean any() {
-        return lineEnds > 0;
-    }
-
-    boolean areRows(int fields) {
-        return mostlyRows || (any() && separators >= lineEnds * (fields - 1));
-    }
-
-    private static int separatorsIn(String line, char separator) {
-        return (int)
-                (separator == ' ' ? SPACES.matcher(line.strip()).results().count() : CsvHeader.count(line, separator));
+        return false;
     }
 }

@@ -1,156 +1,143 @@
 package io.surety.server.text;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.server.text.TextOptions.DoubtfulHour;
 import io.surety.server.text.TextOptions.RepeatedHour;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Places local times that occur twice. A key's rows are in the other hour once its times turn back. */
+/** Places local times that occur twice. At the first of them it reads all the texts, to find each key's {@link Passage}s. */
 final class RepeatedTimes {
-    /** How far a regular key's gaps may differ. */
-    private static final long DRIFT_MS = 15_000;
+    /** Of a key with its trail, or of a passage. */
+    private static final int ENTRY_BYTES = 300;
 
-    /** A key's rows at its latest time, and how they follow those before. */
-    private static final class Trail {
-        long timeMs;
-        int rows;
-        // Between its last three times; 0 while unknown.
-        long gapMs;
-        long gapBeforeMs;
-        long repeatMs;
-        int timesInRepeat;
-        int rowsBefore;
-        boolean turned;
-        boolean wentBack;
-        boolean restarted;
-        int text;
-        boolean hasPlainTime;
-        List<Object> lastRow = List.of();
+    private static final long MAX_ENTRIES = Runtime.getRuntime().maxMemory() / 8 / ENTRY_BYTES;
+    private static final int ROW_BITS = 40;
 
-        void add(long nextMs, boolean inRepeat) {
-            if (rows == 0 || nextMs != timeMs) {
-                timesInRepeat = inRepeat ? timesInRepeat + 1 : 0;
-            }
-            if (rows > 0 && nextMs != timeMs) {
-                gapBeforeMs = gapMs;
-                gapMs = Math.abs(nextMs - timeMs);
-                rowsBefore = rows;
-                rows = 0;
-            }
-            hasPlainTime |= !inRepeat;
-            timeMs = nextMs;
-            rows++;
-        }
-
-        /** Whether a later text's first row follows this trail. If not, the two texts may overlap. */
-        boolean runsOnBy(long stepMs, long hourMs) {
-            return turned ? stepMs + hourMs >= 0 : stepMs > 0;
-        }
-
-        boolean isUsualGap(long stepMs) {
-            return gapMs > 0
-                    && Math.abs(stepMs - gapMs) <= DRIFT_MS
-                    && (gapBeforeMs == 0 || Math.abs(stepMs - gapBeforeMs) <= DRIFT_MS);
-        }
+    /** Sees each of one text's readings. */
+    interface Placer {
+        /**
+         * A reading whose time occurs twice has the earlier, and gets the later if that is meant.
+         *
+         * @param row its number among the text's rows
+         * @param hourMs how far apart the two are; 0 if its time occurs once
+         * @return null, or why it is invalid
+         */
+        @Nullable
+        String place(ReadingBatch batch, int reading, long row, long hourMs);
     }
 
-    private final int direction;
+    private final StreamSchema schema;
+    private final List<Text> texts;
+    private final Supplier<OptionalLong> wallClockMs;
     private final Map<List<Object>, Trail> trails = new HashMap<>();
-    private int text;
+    private boolean surveyed;
+    private long passages;
 
-    private RepeatedTimes(int direction) {
-        this.direction = direction;
+    RepeatedTimes(StreamSchema schema, List<Text> texts, Supplier<OptionalLong> wallClockMs) {
+        this.schema = schema;
+        this.texts = texts;
+        this.wallClockMs = wallClockMs;
     }
 
-    /** Null if no order is stated, so that such times are refused. */
-    static @Nullable RepeatedTimes inOrder(@Nullable RepeatedHour order) {
-        return order == null || order == RepeatedHour.REFUSE
-                ? null
-                : new RepeatedTimes(order == RepeatedHour.NEWEST_FIRST ? -1 : 1);
+    Placer placerOf(int text) {
+        return (batch, reading, row, hourMs) ->
+                hourMs == 0 ? null : place(texts.get(text), batch, reading, inSeries(text, row), hourMs);
     }
 
-    void beginText() {
-        text++;
+    private static long inSeries(int text, long row) {
+        return (long) text << ROW_BITS | row;
     }
 
-    /**
-     * Takes every reading in turn. One whose time occurs twice has the earlier, and gets the later if that is meant.
-     *
-     * @param repeatMs how far apart the two are; 0 if its time occurs once
-     * @return null, or why nothing so far tells which hour is meant
-     */
-    @Nullable
-    String place(ReadingBatch batch, int row, long repeatMs) {
-        StreamSchema schema = batch.schema();
-        Trail trail = trails.computeIfAbsent(batch.keyOf(row), _ -> new Trail());
+    private @Nullable String place(Text text, ReadingBatch batch, int reading, long row, long hourMs) {
         long[] timesMs = batch.longs(schema.timeColumn());
-        if (repeatMs == 0) {
-            return passPlainTime(trail, timesMs[row]);
+        TextOptions options = text.options();
+        Passage passage = isOrdered(text) ? passageOf(batch.keyOf(reading), row) : null;
+        DoubtfulHour hour = options.doubtfulHour();
+        if (passage != null && passage.doubt() == null) {
+            boolean oldestFirst = options.repeatedHour() == RepeatedHour.OLDEST_FIRST;
+            hour = passage.isAfterTurn(row) == oldestFirst ? DoubtfulHour.SECOND : DoubtfulHour.FIRST;
+        } else if (hour == null || hour == DoubtfulHour.REFUSE) {
+            if (passage == null || passage.isBrief()) {
+                hour = presentHour(passage == null ? timesMs[reading] : passage.newestMs(), hourMs, hour);
+            }
         }
-        List<Object> whole =
-                batch.valuesOf(row, IntStream.range(0, schema.columns().size()));
-        timesMs[row] += direction < 0 ? repeatMs : 0;
-        long stepMs = direction * (timesMs[row] - trail.timeMs);
-        if (trail.text != text && trail.rows > 0 && !trail.runsOnBy(stepMs, repeatMs)) {
-            trail = new Trail();
-            trail.restarted = true;
-            trails.put(batch.keyOf(row), trail);
+        if (hour == DoubtfulHour.FIRST || hour == DoubtfulHour.SECOND) {
+            timesMs[reading] += hour == DoubtfulHour.SECOND ? hourMs : 0;
+            return null;
         }
-        // Past a file's end the turn is only assumed, since the next may begin before it.
-        trail.wentBack &= trail.text == text;
-        trail.text = text;
-        boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
-        if (copiesFirstRow && timesMs[row] % repeatMs == 0) {
-            // On the hour, it is as likely to be an idle meter's next hourly reading.
-            return "the row repeats its key's first, in an hour that occurs twice; remove it, or add an offset";
-        }
-        boolean near = trail.rows > 0 && Math.abs(stepMs) < 2 * repeatMs;
-        boolean turnsAgain = near && trail.turned && stepMs + repeatMs < (trail.wentBack ? -repeatMs / 2 : 0);
-        if (!near || !trail.turned) {
-            boolean sequenced = schema.sequenceColumn() >= 0;
-            trail.wentBack = near && stepMs < 0 && -stepMs < repeatMs;
-            // A key that reports hourly, or less often, can pass the turn without going back.
-            trail.turned = trail.wentBack
-                    || (near && stepMs == 0 && !copiesFirstRow && startsOtherHour(trail, repeatMs, sequenced))
-                    || (stepMs > 0 && trail.isUsualGap(stepMs + repeatMs));
-        }
-        trail.lastRow = whole;
-        trail.repeatMs = repeatMs;
-        timesMs[row] += trail.turned ? direction * repeatMs : 0;
-        trail.add(timesMs[row], true);
-        return turnsAgain ? "its key's times turn back twice in an hour that occurs twice; add an offset" : null;
+        return "is in an hour that occurs twice, and "
+                + (passage == null ? "a pipe cannot be read ahead as a file can" : "its key's times " + passage.doubt())
+                + (hour == null ? ", so it " + Chunk.TWO_WAYS + ": use the option doubtful-hour" : "");
     }
 
-    private @Nullable String passPlainTime(Trail trail, long timeMs) {
-        long localStepMs = direction * (timeMs - trail.timeMs) - trail.repeatMs;
-        boolean lacksAnHour = !trail.hasPlainTime
-                && !trail.turned
-                && localStepMs > 0
-                && (trail.restarted || localStepMs <= trail.repeatMs + DRIFT_MS);
-        if (trail.text != text && direction * (timeMs - trail.timeMs) < 0) {
-            // The step back into an overlap is no gap of the key's.
-            trail.rows = 0;
+    /** The hour in which a row has just been made, if only one of its times is on time. */
+    private @Nullable DoubtfulHour presentHour(long earlierMs, long hourMs, @Nullable DoubtfulHour otherwise) {
+        OptionalLong clockMs = wallClockMs.get();
+        if (clockMs.isEmpty()) {
+            return otherwise;
         }
-        trail.text = text;
-        trail.turned = false;
-        trail.add(timeMs, false);
-        return lacksAnHour
-                ? "its key's first rows here are in an hour that occurs twice, and never turn back;"
-                        + " they need the rows before in the same file, or an offset"
-                : null;
+        long nowMs = clockMs.getAsLong();
+        boolean first = isOnTime(earlierMs, nowMs);
+        if (first == isOnTime(earlierMs + hourMs, nowMs)
+                || Math.abs(earlierMs + (first ? 0 : hourMs) - nowMs) >= hourMs / 2) {
+            return otherwise;
+        }
+        return first ? DoubtfulHour.FIRST : DoubtfulHour.SECOND;
     }
 
-    /** For a row with the time of the one before. It may also be a repeated line, or the next in a sequence. */
-    private static boolean startsOtherHour(Trail trail, long repeatMs, boolean sequenced) {
-        if (trail.timesInRepeat > 1 || (trail.gapMs > 0 && Math.max(trail.gapMs, trail.gapBeforeMs) <= repeatMs / 2)) {
-            // A key that reports more often than hourly would have turned back, and not stood still.
-            return false;
+    private boolean isOnTime(long timeMs, long nowMs) {
+        return StreamSchema.slideOf(timeMs) > schema.closedThrough(nowMs) && timeMs <= nowMs + schema.aheadMs();
+    }
+
+    private static boolean isOrdered(Text text) {
+        return !text.live() && text.options().repeatedHour() != null;
+    }
+
+    private @Nullable Passage passageOf(List<Object> key, long row) {
+        if (!surveyed) {
+            surveyed = true;
+            for (int text = 0; text < texts.size(); text++) {
+                survey(text);
+            }
+            trails.values().forEach(Trail::finish);
         }
-        // With a sequence, a key that reports hourly has as many rows each time.
-        return !sequenced || (trail.gapMs > 0 && trail.gapMs < repeatMs * 3 / 2 && trail.rows >= trail.rowsBefore);
+        Trail trail = trails.get(key);
+        return trail == null ? null : trail.passageOf(row);
+    }
+
+    private void survey(int index) {
+        Text text = texts.get(index);
+        if (!isOrdered(text)) {
+            return;
+        }
+        TextOptions options = text.options();
+        int direction = options.repeatedHour() == RepeatedHour.NEWEST_FIRST ? -1 : 1;
+        Placer follower = (batch, reading, row, hourMs) -> {
+            Trail trail = trails.computeIfAbsent(
+                    batch.keyOf(reading), _ -> new Trail(direction, schema.sequenceColumn() >= 0));
+            long timeMs = batch.longs(schema.timeColumn())[reading];
+            passages += trail.add(index, inSeries(index, row), timeMs, hourMs) ? 1 : 0;
+            return null;
+        };
+        DecimalMarks marks = new DecimalMarks(options.decimalMark(), text, schema);
+        text.survey(new RowBuilder(schema, options, 0, marks, follower), this::isFull);
+        if (isFull()) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE,
+                    "the option repeated-hour cannot follow over " + trails.size()
+                            + " keys in this heap: send fewer keys at a time, or give the times offsets");
+        }
+    }
+
+    private boolean isFull() {
+        return trails.size() + passages > MAX_ENTRIES;
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects fields into rows and rows into chunks, whatever the format. */
@@ -45,7 +46,8 @@ final class RowBuilder {
 
     private final String[] texts;
     private final int timeColumn;
-    private final @Nullable RepeatedTimes repeatedTimes;
+    private final DecimalMarks marks;
+    private final RepeatedTimes.@Nullable Placer placer;
 
     private ReadingBatch readings;
     private int[] rowOfReading;
@@ -53,6 +55,7 @@ final class RowBuilder {
     private List<Verdicts.Run> invalid = new ArrayList<>();
     private List<List<String>> textOfRow = new ArrayList<>();
     private int rows;
+    private long rowsBeforeChunk;
     private int reading;
     private long begun;
     private int filled;
@@ -67,20 +70,26 @@ final class RowBuilder {
 
     /** @param textBytes about how long the text is, or 0 if that is not known */
     RowBuilder(StreamSchema schema, TextOptions options, long textBytes) {
-        this(schema, options, textBytes, RepeatedTimes.inOrder(options.repeatedHour()));
+        this(schema, options, textBytes, new DecimalMarks(options.decimalMark(), null, schema), null);
     }
 
-    RowBuilder(StreamSchema schema, TextOptions options, long textBytes, @Nullable RepeatedTimes repeatedTimes) {
+    RowBuilder(
+            StreamSchema schema,
+            TextOptions options,
+            long textBytes,
+            DecimalMarks marks,
+            RepeatedTimes.@Nullable Placer placer) {
         this.schema = schema;
         this.options = options;
         int columns = schema.columns().size();
-        parser = new FieldParser(schema, options);
+        parser = new FieldParser(schema, options, marks);
         makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
         filledIn = new long[columns];
         texts = new String[columns + 1];
         keepText = options.keepText();
         timeColumn = schema.timeColumn();
-        this.repeatedTimes = repeatedTimes;
+        this.marks = marks;
+        this.placer = placer;
         constants = new char[columns][];
         for (int column = 0; column < columns; column++) {
             columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
@@ -100,7 +109,10 @@ final class RowBuilder {
 
     /** Whether a field of this name is not limited to a number or a time. */
     boolean takesAnyText(String name) {
-        int column = column(name);
+        return takesAnyText(column(name));
+    }
+
+    boolean takesAnyText(int column) {
         return column == IGNORED || schema.columns().get(column).type().equals(ColumnType.VARCHAR);
     }
 
@@ -112,9 +124,21 @@ final class RowBuilder {
         return timeColumn;
     }
 
-    /** See {@link Numbers#allowCommas}. */
-    void allowDecimalCommas(boolean pointsMayGroup) {
-        parser.numbers.allowCommas(pointsMayGroup);
+    /** See {@link DecimalMarks#separatedBy}. */
+    void separatedBy(char separator) {
+        marks.separatedBy(separator);
+    }
+
+    /** Another for the same stream and options, on which lines can be tried. */
+    RowBuilder scratch() {
+        return new RowBuilder(schema, options, 0);
+    }
+
+    /** Those of the row that has been begun; empty if it is invalid. */
+    List<Object> values() {
+        return problem != null || filled < columnCount()
+                ? List.of()
+                : readings.valuesOf(reading, IntStream.range(0, columnCount()));
     }
 
     /** Where text[from, to) starts without its leading spaces. */
@@ -260,11 +284,11 @@ final class RowBuilder {
                 refuse(column, "is missing");
             }
         }
-        String doubt = problem == null && repeatedTimes != null
-                ? repeatedTimes.place(readings, reading, parser.times.repeatMs())
+        String doubt = problem == null && placer != null
+                ? placer.place(readings, reading, rowsBeforeChunk + rows, parser.times.repeatMs())
                 : null;
         if (doubt != null) {
-            refuse(timeColumn, Chunk.TWO_WAYS + ": " + doubt);
+            refuse(timeColumn, doubt);
         }
         if (problem != null) {
             readings.truncate(reading);
@@ -290,6 +314,7 @@ final class RowBuilder {
         makeRoom(0);
         invalid = new ArrayList<>();
         textOfRow = new ArrayList<>();
+        rowsBeforeChunk += rows;
         rows = 0;
         return chunk;
     }

@@ -5,7 +5,9 @@ import io.surety.protocol.SuretyException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param constants text for the columns that the rows lack
  * @param autoSequence whether the sequence column is the line number, which is the same whenever the file is loaded
  * @param keepText whether chunks keep each row's text, to report refused rows with
+ * @param doubtfulHour null if the user has not said
+ * @param quotes null if the user has not said
  */
 public record TextOptions(
         Charset charset,
@@ -34,9 +38,44 @@ public record TextOptions(
         @Nullable RepeatedHour repeatedHour,
         Map<String, String> constants,
         boolean autoSequence,
-        boolean keepText) {
+        boolean keepText,
+        @Nullable DoubtfulHour doubtfulHour,
+        @Nullable Quotes quotes) {
     public static final TextOptions DEFAULTS = new TextOptions(
             StandardCharsets.UTF_8, List.of(), null, 0, DecimalMark.UNSTATED, null, null, null, Map.of(), false, false);
+
+    /** Leaves doubtful hours and quotes unsettled. */
+    public TextOptions(
+            Charset charset,
+            List<String> columns,
+            @Nullable Character separator,
+            int skipLines,
+            DecimalMark decimalMark,
+            @Nullable String timeFormat,
+            @Nullable ZoneId timeZone,
+            @Nullable RepeatedHour repeatedHour,
+            Map<String, String> constants,
+            boolean autoSequence,
+            boolean keepText) {
+        this(
+                charset,
+                columns,
+                separator,
+                skipLines,
+                decimalMark,
+                timeFormat,
+                timeZone,
+                repeatedHour,
+                constants,
+                autoSequence,
+                keepText,
+                null,
+                null);
+    }
+
+    boolean placesRepeatedTimes() {
+        return repeatedHour != RepeatedHour.REFUSE && (repeatedHour != null || doubtfulHour != null);
+    }
 
     /** What stands between a number's whole part and its fraction. */
     public enum DecimalMark {
@@ -59,14 +98,43 @@ public record TextOptions(
         REFUSE;
 
         public static @Nullable RepeatedHour named(@Nullable String name) {
-            return switch (name) {
-                case null -> null;
-                case "oldest-first" -> OLDEST_FIRST;
-                case "newest-first" -> NEWEST_FIRST;
-                case "refuse" -> REFUSE;
-                default -> throw bad("repeated-hour must be oldest-first, newest-first or refuse, not '" + name + "'");
-            };
+            return choice("repeated-hour", values(), name);
         }
+    }
+
+    /** Which of those two hours a row is in, if the order does not show it. */
+    public enum DoubtfulHour {
+        FIRST,
+        SECOND,
+        REFUSE;
+
+        public static @Nullable DoubtfulHour named(@Nullable String name) {
+            return choice("doubtful-hour", values(), name);
+        }
+    }
+
+    /** What lines inside quotes are, if they could be read as readings. */
+    public enum Quotes {
+        TEXT,
+        ROWS;
+
+        public static @Nullable Quotes named(@Nullable String name) {
+            return choice("quotes", values(), name);
+        }
+    }
+
+    private static <E extends Enum<E>> @Nullable E choice(String option, E[] choices, @Nullable String name) {
+        if (name == null) {
+            return null;
+        }
+        List<String> names = Arrays.stream(choices)
+                .map(each -> each.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .toList();
+        if (!names.contains(name)) {
+            throw bad(option + " must be " + String.join(", ", names.subList(0, names.size() - 1)) + " or "
+                    + names.getLast() + ", not '" + name + "'");
+        }
+        return choices[names.indexOf(name)];
     }
 
     /** The separator that a person means by one character or its name. */

@@ -4,7 +4,8 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.List;
+import java.util.OptionalLong;
 
 /** Reads readings from text, a chunk at a time. The caller closes the input. */
 public interface TextReader {
@@ -14,14 +15,15 @@ public interface TextReader {
         NDJSON
     }
 
-    static TextReader open(Format format, InputStream in, StreamSchema schema, TextOptions options) throws IOException {
-        return open(format, in, 0, schema, options);
+    /** For a text that is in memory. */
+    static TextReader open(Format format, byte[] bytes, StreamSchema schema, TextOptions options) throws IOException {
+        Text text = inMemory(format, bytes, options);
+        return new TextSeries(schema, List.of(text), OptionalLong::empty)
+                .open(0, text.content().open());
     }
 
-    /** For a text of about so many bytes, from which the first chunk is sized. */
-    static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options)
-            throws IOException {
-        return TextSeries.open(format, in, new RowBuilder(schema, options, bytes), options, false);
+    private static Text inMemory(Format format, byte[] bytes, TextOptions options) {
+        return new Text(format, () -> new ByteArrayInputStream(bytes), bytes.length, options, false);
     }
 
     /** For a short text in UTF-8. A stream's buffers would be hundreds of times its size. */
@@ -30,7 +32,8 @@ public interface TextReader {
     }
 
     static TextReader ofMessage(Format format, byte[] message, StreamSchema schema, TextOptions options) {
-        RowBuilder rows = new RowBuilder(schema, options, message.length);
+        DecimalMarks marks = new DecimalMarks(options.decimalMark(), inMemory(format, message, options), schema);
+        RowBuilder rows = new RowBuilder(schema, options, message.length, marks, null);
         return switch (format) {
             case CSV -> new CsvReadings(new Lines(Decoding.message(message)), rows, options, false);
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);

@@ -3,29 +3,38 @@ package io.surety.server.text;
 import io.surety.protocol.StreamSchema;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Texts that are read one after another, such as an export's files. An hour that occurs twice may span them. */
+/** Texts that belong together, such as an export's files. An hour that occurs twice may span them. */
 public final class TextSeries {
+    private final StreamSchema schema;
+    private final List<Text> texts;
+    private final Supplier<OptionalLong> wallClockMs;
     private @Nullable RepeatedTimes repeatedTimes;
 
-    /** A live text's rows are sent as they come, so one with a stray quote must not hold back the next. */
-    public TextReader openNext(
-            TextReader.Format format, InputStream in, StreamSchema schema, TextOptions options, boolean live)
-            throws IOException {
-        if (repeatedTimes == null) {
-            repeatedTimes = RepeatedTimes.inOrder(options.repeatedHour());
-        } else {
-            repeatedTimes.beginText();
-        }
-        return open(format, in, new RowBuilder(schema, options, 0, repeatedTimes), options, live);
+    /** @param wallClockMs empty unless the stream follows the wall clock */
+    public TextSeries(StreamSchema schema, List<Text> texts, Supplier<OptionalLong> wallClockMs) {
+        this.schema = schema;
+        this.texts = texts;
+        this.wallClockMs = wallClockMs;
     }
 
-    static TextReader open(TextReader.Format format, InputStream in, RowBuilder rows, TextOptions options, boolean live)
-            throws IOException {
-        return switch (format) {
-            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options, live);
-            case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
-        };
+    /** Reads one of the texts from an input, which the caller closes. */
+    public TextReader open(int index, InputStream in) throws IOException {
+        Text text = texts.get(index);
+        DecimalMarks marks = new DecimalMarks(text.options().decimalMark(), text.live() ? null : text, schema);
+        return text.read(in, new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index)));
+    }
+
+    private RepeatedTimes.@Nullable Placer placerOf(int index) {
+        if (!texts.get(index).options().placesRepeatedTimes()) {
+            return null;
+        } else if (repeatedTimes == null) {
+            repeatedTimes = new RepeatedTimes(schema, texts, wallClockMs);
+        }
+        return repeatedTimes.placerOf(index);
     }
 }

@@ -33,6 +33,9 @@ final class TimeFormat {
                     .appendOffset("+HH", "Z"),
             null);
 
+    /** Stands between the start and the end of a period. */
+    static final String TO = " to ";
+
     private static final Pattern QUOTED = Pattern.compile("'[^']*'");
     /** Letters that other languages' patterns use as the user meant, and Java does not. */
     private static final List<Map.Entry<Pattern, String>> SLIPS = List.of(
@@ -70,6 +73,9 @@ final class TimeFormat {
                 .toList();
         if (pattern.contains("%") || !slips.isEmpty()) {
             throw badPattern(pattern, pattern.contains("%") ? "it takes no % signs" : String.join("; ", slips));
+        }
+        if (pattern.replace("'", "").contains(TO)) {
+            throw badPattern(pattern, "for a period, give the pattern of its start alone");
         }
         try {
             DateTimeFormatterBuilder builder =

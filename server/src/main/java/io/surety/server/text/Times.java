@@ -38,6 +38,7 @@ final class Times {
     private final Numbers numbers;
     private final int unitScale;
     private final @Nullable RepeatedHour repeatedHour;
+    private final boolean placed;
     private final TimeFormat format;
     private final @Nullable ZoneId zone;
     // java.time takes longer than a whole row may, and many readings share each minute.
@@ -54,6 +55,7 @@ final class Times {
         this.numbers = numbers;
         unitScale = (int) Math.round(Math.log10((double) schema.timeUnitNanos() / 1_000_000));
         repeatedHour = options.repeatedHour();
+        placed = options.placesRepeatedTimes();
         format = options.timeFormat() == null ? TimeFormat.ISO : TimeFormat.of(options.timeFormat());
         zone = options.timeZone() != null || schema.timeZone() == null
                 ? options.timeZone()
@@ -64,13 +66,28 @@ final class Times {
     @Nullable
     String parse(char[] text, int from, int to, long[] timesMs, int row) {
         if (!Arrays.equals(text, from, to, lastText, 0, lastLength)) {
-            lastProblem = parseNew(text, from, to, timesMs, row);
+            String problem = parseNew(text, from, to, timesMs, row);
+            lastProblem = problem == null ? null : parsePeriod(text, from, to, timesMs, row, problem);
             lastMs = timesMs[row];
             lastLength = to - from > MAX_CHARS ? 0 : to - from;
             System.arraycopy(text, from, lastText, 0, lastLength);
         }
         timesMs[row] = lastMs;
         return lastProblem;
+    }
+
+    /** A period, as utilities' exports give it, stands for its start. */
+    private @Nullable String parsePeriod(char[] text, int from, int to, long[] timesMs, int row, String otherwise) {
+        String period = to - from > MAX_CHARS ? "" : new String(text, from, to - from);
+        int at = period.indexOf(TimeFormat.TO);
+        if (at <= 0 || period.endsWith(TimeFormat.TO)) {
+            return otherwise;
+        }
+        // The end may be a time that the clocks skip or repeat.
+        String ofEnd = parseNew(text, from + at + TimeFormat.TO.length(), to, timesMs, row);
+        return NO_TIME.equals(ofEnd) || format.mismatch().equals(ofEnd)
+                ? ofEnd
+                : parseNew(text, from, from + at, timesMs, row);
     }
 
     private @Nullable String parseNew(char[] text, int from, int to, long[] timesMs, int row) {
@@ -170,9 +187,13 @@ final class Times {
             return inZone(local, named == null ? zone : named, wholeDay);
         }
         Set<ZoneOffset> offsets = ZoneNames.offsetsNamedIn(text, local, zone);
-        return offsets.size() == 1
-                ? new Meaning(local, offsets.iterator().next(), 0)
-                : new Meaning("has a zone name that more than one zone uses: say which with the option time-zone");
+        return switch (offsets.size()) {
+            case 0 -> new Meaning("has a zone name that no zone used at that date: give its offset");
+            case 1 -> new Meaning(local, offsets.iterator().next(), 0);
+            default ->
+                new Meaning("has a zone name that more than one zone uses, so it " + Chunk.TWO_WAYS
+                        + ": say which with the option time-zone");
+        };
     }
 
     private Meaning inZone(LocalDateTime local, @Nullable ZoneId zone, boolean wholeDay) {
@@ -184,7 +205,7 @@ final class Times {
             return new Meaning(local, zone.getRules().getOffset(local), 0);
         } else if (change.isGap()) {
             return new Meaning("does not exist in " + zone + ", whose clocks change then: give its offset");
-        } else if (repeatedHour == null || repeatedHour == RepeatedHour.REFUSE) {
+        } else if (!placed) {
             return new Meaning("occurs twice in " + zone + ", whose clocks go back then"
                     + (repeatedHour == null ? ", so it " + Chunk.TWO_WAYS + ": use the option repeated-hour" : ""));
         }

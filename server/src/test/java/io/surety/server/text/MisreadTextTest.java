@@ -11,39 +11,53 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextOptions.DecimalMark;
+import io.surety.server.text.TextOptions.DoubtfulHour;
+import io.surety.server.text.TextOptions.Quotes;
 import io.surety.server.text.TextOptions.RepeatedHour;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
 class MisreadTextTest {
     private static final String HEADER = "ts,device,load\n";
     private static final String OBJECT = "{\"ts\":1,\"device\":\"a\",\"load\":1}";
 
-    private final TextSeries texts = new TextSeries();
+    private final List<Text> texts = new ArrayList<>();
     private List<String> columns = List.of();
     private Map<String, String> constants = Map.of();
     private @Nullable Character separator;
     private DecimalMark mark = DecimalMark.UNSTATED;
     private @Nullable RepeatedHour order;
+    private @Nullable DoubtfulHour doubtfulHour;
+    private @Nullable Quotes quotes;
+    private OptionalLong clockMs = OptionalLong.empty();
     private boolean sequence;
     private boolean live;
 
     private TextReader open(TextReader.Format format, InputStream in) throws IOException {
+        return open(format, () -> in);
+    }
+
+    /** Reads a text as the last of all so far. */
+    private TextReader open(TextReader.Format format, Text.Content content) throws IOException {
         List<Column> all = List.of(
                 new Column("ts", ColumnType.TIMESTAMP),
                 new Column("device", ColumnType.VARCHAR),
@@ -59,13 +73,15 @@ class MisreadTextTest {
                 5000,
                 10_000,
                 600_000);
-        TextOptions options =
-                new TextOptions(UTF_8, columns, separator, 0, mark, null, null, order, constants, sequence, true);
-        return texts.openNext(format, in, schema, options, live);
+        TextOptions options = new TextOptions(
+                UTF_8, columns, separator, 0, mark, null, null, order, constants, sequence, true, doubtfulHour, quotes);
+        texts.add(new Text(format, content, 0, options, live));
+        return new TextSeries(schema, texts, () -> clockMs).open(texts.size() - 1, content.open());
     }
 
     private Chunk read(TextReader.Format format, String text) throws IOException {
-        return open(format, new ByteArrayInputStream(text.getBytes(UTF_8))).read(10_000);
+        return open(format, () -> new ByteArrayInputStream(text.getBytes(UTF_8)))
+                .read(10_000);
     }
 
     /** The only row's key and load, or why it is invalid. */
@@ -159,23 +175,88 @@ class MisreadTextTest {
             OLDEST_FIRST | false | 00:00=5 01:00=5 01:40=5 02:00=5 02:00=5 | 22:00 23:00 23:40 00:00 01:00
             OLDEST_FIRST | false | 01:00=2 01:00=2 02:00=4 02:00=5 | 23:00 23:00 00:00 01:00
             OLDEST_FIRST | false | 00:00=5 02:00=5 02:00=5         | 22:00 00:00 01:00
-            OLDEST_FIRST | false | 01:00=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:00 00:00 00:15 00:15 00:30
+            OLDEST_FIRST | false | 01:45=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:45 00:00 00:15 00:15 00:30
             OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:00:01=5 03:00:02=5 | 22:00 23:00 00:00 01:00 02:00
             NEWEST_FIRST | false | 04:00:03=5 03:00:02=5 02:00:01=5 02:00=5 | 03:00 02:00 01:00 00:00
             OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:00:30=5 02:00=5 | 22:00 23:00 00:00 00:00 01:00
-            OLDEST_FIRST | false | 00:50=5 01:00=5 02:00=5 02:00:01=5 | 22:50 23:00 00:00 00:00
+            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:00:05=5 02:00=6 | 22:00 23:00 00:00 00:00 01:00
             OLDEST_FIRST | false | 00:00=5 01:30=5 02:00=5 03:30=5 | 22:00 23:30 01:00 02:30
             OLDEST_FIRST | true  | 01:01=0 02:00=1 02:00=2         | 23:01 00:00 01:00
             OLDEST_FIRST | true  | 01:00=0 02:00=1 02:00=2         | 23:00 00:00 01:00
             NEWEST_FIRST | true  | 03:00=0 02:00=1 02:00=2         | 02:00 01:00 00:00
             OLDEST_FIRST | true  | 01:00=0 01:00=1 02:00=2 02:00=3 02:00=4 02:00=5 | 23:00 23:00 00:00 00:00 01:00 01:00
-            OLDEST_FIRST | true  | 00:10=0 02:15=1 02:15=2 02:30=3 | 22:10 00:15 00:15 00:30
+            OLDEST_FIRST | true  | 01:55=0 02:15=1 02:15=2 02:30=3 | 23:55 00:15 00:15 00:30
             """)
     void anEqualTimeStartsTheOtherHourOnlyIfItIsNoRepeat(
             RepeatedHour stated, boolean numbered, String rows, String timesInUtc) throws IOException {
         order = stated;
         sequence = numbered;
         assertThat(timesInUtc(readAutumn(rows))).containsExactly(timesInUtc.split(" "));
+    }
+
+    /** A gap of an hour or more may hold the turn. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            OLDEST_FIRST | false | 01:00=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:00 00:00 00:15 00:15 00:30
+            OLDEST_FIRST | false | 00:50=5 01:00=5 02:00=5 02:00:01=5 | 22:50 23:00 00:00 00:00
+            OLDEST_FIRST | true  | 00:10=0 02:15=1 02:15=2 02:30=3 | 22:10 00:15 00:15 00:30
+            OLDEST_FIRST | false | 01:45=1 02:00=1 02:15=1 02:30=1 02:45=1 03:00=1 | 23:45 00:00 00:15 00:30 00:45 02:00
+            """)
+    void anOptionPlacesTheRowsThatTheirOrderDoesNot(
+            RepeatedHour stated, boolean numbered, String rows, String timesInUtc) throws IOException {
+        order = stated;
+        sequence = numbered;
+        assertWholeHourIsInDoubt(rows);
+        texts.clear();
+        doubtfulHour = DoubtfulHour.REFUSE;
+        assertThat(readAutumn(rows).invalid())
+                .isNotEmpty()
+                .noneMatch(run -> run.detail().contains(Chunk.TWO_WAYS));
+        texts.clear();
+        doubtfulHour = DoubtfulHour.FIRST;
+        assertThat(timesInUtc(readAutumn(rows))).containsExactly(timesInUtc.split(" "));
+    }
+
+    private void assertWholeHourIsInDoubt(String rows) throws IOException {
+        assertThat(readAutumn(rows).invalid())
+                .hasSize((int) Stream.of(rows.split(" "))
+                        .filter(row -> row.startsWith("02:"))
+                        .count())
+                .allMatch(run -> run.detail().contains(Chunk.TWO_WAYS + ": use the option doubtful-hour"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 15, 30, 45, 60, 90, 120, 360})
+    void aRegularKeyWithJitterIsPlacedRightly(int gapMinutes) throws IOException {
+        Random random = new Random(gapMinutes);
+        for (int round = 0; round < 50; round++) {
+            Instant start = Instant.parse("2026-10-24T00:00:00Z").plusSeconds(random.nextInt(60 * gapMinutes));
+            List<Instant> times = IntStream.range(0, 50 * 60 / gapMinutes)
+                    .mapToObj(row ->
+                            start.plusSeconds(60L * gapMinutes * row + random.nextInt(Math.min(600, 10 * gapMinutes))))
+                    .toList();
+            order = round % 2 == 0 ? RepeatedHour.OLDEST_FIRST : RepeatedHour.NEWEST_FIRST;
+            times = round % 2 == 0 ? times : times.reversed();
+            texts.clear();
+            Chunk chunk = read(
+                    CSV,
+                    times.stream()
+                            .map(time -> LocalDateTime.ofInstant(time, ZoneId.of("Europe/Berlin")) + ",a,1\n")
+                            .collect(Collectors.joining("", HEADER, "")));
+            assertThat(Arrays.copyOf(chunk.readings().longs(0), chunk.readings().size()))
+                    .isEqualTo(times.stream().mapToLong(Instant::toEpochMilli).toArray());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 00:20", "true, 01:20", "false, 00:20", "false, 01:20"})
+    void theWallClockPlacesARowThatIsSentAsItIsMade(boolean piped, String now) throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        live = piped;
+        clockMs = OptionalLong.of(Instant.parse("2026-10-25T" + now + ":01Z").toEpochMilli());
+        assertThat(timesInUtc(readAutumn("02:20=1"))).containsExactly(now);
+        texts.clear();
+        assertWholeHourIsInDoubt("02:10=1");
     }
 
     private Chunk readAutumn(String rows) throws IOException {
@@ -195,8 +276,7 @@ class MisreadTextTest {
     @Test
     void aKeysFirstTwoRowsCannotBeToldApartIfTheyAreEqualAndInTheRepeatedHour() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        Chunk chunk = read(CSV, HEADER + "2026-10-25 02:00,a,5\n2026-10-25 02:00,a,5\n");
-        assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+        assertWholeHourIsInDoubt("02:00=5 02:00=5");
     }
 
     @ParameterizedTest
@@ -204,13 +284,12 @@ class MisreadTextTest {
             strings = {
                 "02:40=5 02:50=5 03:00=5",
                 "02:30=5 03:00=5",
-                "00:00=5 01:00=5 02:00=5 02:00:05=5 02:00=6",
+                "00:00=5 01:00=5 02:00=5 02:00:05=5 02:00:09=6",
                 "02:10=5 02:09=5 02:50=5 02:00=5"
             })
     void aKeyThatLeavesTheRepeatedHourUnturnedOrTurnsTwiceCouldBeReadTwoWays(String rows) throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        Chunk chunk = readAutumn(rows);
-        assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+        assertWholeHourIsInDoubt(rows);
     }
 
     @ParameterizedTest
@@ -233,13 +312,10 @@ class MisreadTextTest {
     void aStepBackBetweenTwoFilesOrInBothCouldBeReadTwoWays(String first, String next) throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         var _ = readAutumn(first);
-        assertThat(readAutumn(next).invalid())
-                .singleElement()
-                .matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+        assertWholeHourIsInDoubt(next);
     }
 
     @Test
-    @ExpectedToFail("only a gap that is within 15 s of the last two counts as regular")
     void anHourlyKeyWithJitterPassesTheTurn() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         assertThat(timesInUtc(readAutumn("00:00=1 01:00=2 02:00=3 02:00:23=4 03:00=5")))
@@ -247,7 +323,6 @@ class MisreadTextTest {
     }
 
     @Test
-    @ExpectedToFail("a row is placed before the later one that casts doubt on it is read")
     void noRowOfAnHourThatIsInDoubtIsTaken() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         assertThat(timesInUtc(readAutumn("02:40=5 02:50=5 03:00=5"))).doesNotContain("00:40");
@@ -265,28 +340,111 @@ class MisreadTextTest {
             String header, String first, String usual, String odd, String last) throws IOException {
         Chunk chunk = read(CSV, String.join("\n", header, first, (usual + "\n").repeat(30) + odd, last));
         assertThat(chunk.rows()).isEqualTo(33);
-        assertThat(chunk.invalid().getFirst().detail()).contains("stray quote");
+        assertThat(chunk.invalid()).hasSize(33).allMatch(run -> run.detail().contains("stray quote"));
     }
 
     @Test
-    @ExpectedToFail("the text is valid CSV with a note of three lines")
     void norAFew() throws IOException {
         assertThat(read(CSV, "ts,device,load,note\n1,a,1,\"x\n2,a,1\n3,a,1,x\"\n")
                         .rows())
                 .isEqualTo(3);
     }
 
-    @Test
-    @ExpectedToFail("it looks the same as the rows between two stray quotes")
-    void aNoteMayQuoteManyRows() throws IOException {
-        Chunk chunk = read(CSV, "ts,device,load,note\n1,a,2,\"wrong:\n" + "2,a,9,x\n".repeat(20) + "ignore them\"\n");
-        assertThat(describe(chunk)).isEqualTo("a 2000");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 20})
+    void aNoteMayQuoteRowsIfTheOptionSaysSo(int quoted) throws IOException {
+        String text = "ts,device,load,note\n1,a,2,\"wrong:\n" + "2,a,9,x\n".repeat(quoted) + "ignore them\"\n";
+        Chunk chunk = read(CSV, text);
+        assertThat(chunk.readings().size()).isZero();
+        assertThat(chunk.invalid())
+                .hasSize(quoted + 2)
+                .allSatisfy(run -> assertThat(run.detail())
+                        .contains("lines 2 to " + (quoted + 3), Chunk.TWO_WAYS, "option quotes"));
+        assertThat(chunk.textOfRow().stream().map(List::getLast))
+                .isEqualTo(text.lines().skip(1).toList());
+        quotes = Quotes.TEXT;
+        assertThat(describe(read(CSV, text))).isEqualTo("a 2000");
+        quotes = Quotes.ROWS;
+        assertThat(read(CSV, text).readings().size()).isEqualTo(quoted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts,device,load,note\n1,a,1,\"x\n2,a,1,5\"\n",
+                "ts,device,load,note\r\n1,a,1,\"x\r\n\r\n1,a,1,5\"",
+                "note,ts,device,load\r\"x,1,a,1\r5\",2,a,1\r",
+                "ts,device,load\n1,\"a,1\n2,b\",2\n",
+                "ts,device,note,load\n1,a,\"x,n/a\n2,a,5\",6\n",
+                "ts;device;load;note\n1;a;1.500;\"x\n2;a;2.500;5\"\n"
+            })
+    void twoStrayQuotesHideNoRowInAnyColumn(String text) throws IOException {
+        assertThat(read(CSV, text).invalid())
+                .hasSize(2)
+                .allMatch(run -> run.detail().contains("option quotes"));
     }
 
     @Test
-    void aNoteMayQuoteSomeRows() throws IOException {
-        Chunk chunk = read(CSV, "ts,device,load,note\n1,a,2,\"these were wrong:\n2,a,9,x\n3,a,9,x\nignore them\"\n");
-        assertThat(describe(chunk)).isEqualTo("a 2000");
+    void norDoTheyInAHeader() {
+        assertThatThrownBy(() -> read(CSV, "ts,device,load,\"note\n1,a,1,5\"\n2,a,1,\n"))
+                .hasMessageContainingAll("line 1", "option quotes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ts,device,load,volts\n1,a,2,230\n", "ts,device,load\n1,a,2\n"})
+    void aTextThatHasLostItsLineEndsIsNoHeader(String text) throws IOException {
+        assertThatThrownBy(() -> read(CSV, text.replace("\n", ""))).hasMessageContaining("--data-binary");
+        assertThat(read(CSV, text.lines().findFirst().orElseThrow()).rows()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '\t' | 1.500 2.250       | 1500 2250
+            '\t' | 1.500 950         | ? 950000
+            '\t' | 1.500 950 0.5     | 1500 950000 500
+            '\t' | 1.500 12,5        | ? 12500
+            ' '  | 1.500 950         | ? 950000
+            ;    | 1.500 2.250       | ? ?
+            ;    | 1.500 0.250       | 1500 250
+            ;    | 1,500 0,250       | 1500 250
+            ;    | 1,500 0.250       | ? 250
+            ;    | 0.5 1.500 0,5     | 500 ? 500
+            """)
+    void theWholeTextSettlesWhatAMarkMeans(char between, String loads, String expected) throws IOException {
+        Chunk chunk = read(
+                CSV,
+                Stream.of(loads.split(" "))
+                        .map(load -> "1" + between + "a" + between + load + "\n")
+                        .collect(Collectors.joining("", HEADER.replace(',', between), "")));
+        String[] read = new String[chunk.rows()];
+        chunk.invalid().forEach(run -> read[run.first()] = run.detail().contains(Chunk.TWO_WAYS) ? "?" : run.detail());
+        for (int reading = 0; reading < chunk.readings().size(); reading++) {
+            read[chunk.rowOfReading()[reading]] = Long.toString(chunk.readings().longs(2)[reading]);
+        }
+        assertThat(read).containsExactly(expected.split(" "));
+    }
+
+    @Test
+    void aPipeThatHasShownItsDecimalPointIsReadSoUntilItShowsAComma() throws IOException {
+        live = true;
+        assertThat(read(CSV, "ts;device;load\n1;a;0.5\n1;a;1.500\n1;a;0,5\n1;a;0.5\n1;a;1.500")
+                        .invalid())
+                .singleElement()
+                .matches(run -> run.first() == 4 && run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    void aRowWithAnotherSeparatorNamesIt() throws IOException {
+        columns = List.of("ts", "device", "load");
+        assertThat(describe(read(CSV, "1;a;41,5;230\n"))).contains("4 at ';'", "option separator");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\r", "\r\n"})
+    void jsonLinesMayEndInReturns(String lineEnd) throws IOException {
+        Chunk chunk = read(NDJSON, (OBJECT + lineEnd).repeat(1000));
+        assertThat(chunk.readings().size()).isEqualTo(1000);
+        assertThat(chunk.lineOfRow()[999]).isEqualTo(1000);
     }
 
     @Test
@@ -298,7 +456,6 @@ class MisreadTextTest {
     }
 
     @Test
-    @ExpectedToFail("between tabs a point is always the decimal mark")
     void pointsBetweenThousandsInATabbedFileCouldBeReadTwoWays() throws IOException {
         Chunk chunk = read(CSV, "ts\tdevice\tload\n1\ta\t950\n2\ta\t1.500\n");
         assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));

@@ -36,7 +36,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextReaderTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -58,7 +57,7 @@ class TextReaderTest {
 
     /** Each row as its values, or as why it is invalid. */
     private static List<String> read(TextReader.Format format, byte[] text, TextOptions options) throws IOException {
-        TextReader reader = TextReader.open(format, new ByteArrayInputStream(text), SCHEMA, options);
+        TextReader reader = TextReader.open(format, text, SCHEMA, options);
         List<String> all = new ArrayList<>();
         for (Chunk chunk = reader.read(3); chunk.rows() > 0; chunk = reader.read(3)) {
             String[] rows = new String[chunk.rows()];
@@ -157,8 +156,7 @@ class TextReaderTest {
     void bytesThatAreNotTextSpoilOnlyTheirOwnKey() throws IOException {
         byte[] text = "ts,site,id,load,note\n1,Küche,1,2,\n1,Hall,1,2,ä\n".getBytes(ISO_8859_1);
         for (TextReader reader : List.of(
-                TextReader.ofMessage(CSV, text, SCHEMA),
-                TextReader.open(CSV, new ByteArrayInputStream(text), SCHEMA, TextOptions.DEFAULTS))) {
+                TextReader.ofMessage(CSV, text, SCHEMA), TextReader.open(CSV, text, SCHEMA, TextOptions.DEFAULTS))) {
             Chunk chunk = reader.read(10);
             assertThat(chunk.invalid())
                     .singleElement()
@@ -281,7 +279,27 @@ class TextReaderTest {
             text.append("1,a,").append(row).append(",1,").append(note).append(lineEnd.repeat(1 + row % 7 / 6));
             expected.add(stray ? "stray" : "1000 a " + row + " 1000");
         }
-        assertThat(read(CSV, text.toString()).stream().map(row -> row.contains("stray quote") ? "stray" : row))
+        TextOptions asRows = new TextOptions(
+                UTF_8,
+                List.of(),
+                null,
+                0,
+                TextOptions.DecimalMark.UNSTATED,
+                null,
+                null,
+                null,
+                Map.of(),
+                false,
+                false,
+                null,
+                TextOptions.Quotes.ROWS);
+        assertThat(read(CSV, text.toString()))
+                .zipSatisfy(
+                        expected,
+                        (row, clean) -> assertThat(row.contains("stray quote") ? clean : row)
+                                .isEqualTo(clean));
+        assertThat(read(CSV, text.toString().getBytes(UTF_8), asRows).stream()
+                        .map(row -> row.contains("stray quote") ? "stray" : row))
                 .isEqualTo(expected);
     }
 
@@ -314,6 +332,14 @@ class TextReaderTest {
             yyyy-MM-dd HH:mm z    |                | 2026-07-01 12:00 IST           | more than one zone
             yyyy-MM-dd HH:mm z    | America/Mexico_City | 2010-07-01 12:00 CDT      | 2010-07-01T17:00:00Z
             yyyy-MM-dd HH:mm z    | Asia/Manila    | 2026-07-01 12:00 PDT           | 2026-07-01T19:00:00Z
+            yyyy-MM-dd HH:mm z    | Europe/Moscow  | 2012-07-01 12:00 MSK           | 2012-07-01T08:00:00Z
+            yyyy-MM-dd HH:mm z    | Europe/Dublin  | 2026-07-01 12:00 IST           | 2026-07-01T11:00:00Z
+            yyyy-MM-dd HH:mm z    | America/Chihuahua | 2010-01-01 12:00 CST        | more than one zone
+            yyyy-MM-dd HH:mm z    |                | 2010-01-15 12:00 CAT           | 2010-01-15T10:00:00Z
+            yyyy-MM-dd HH:mm zzzz |                | 2026-07-01 12:00 Singapore Standard Time | 2026-07-01T04:00:00Z
+            dd.MM.yyyy HH:mm      |                | 29.03.2026 01:00 to 29.03.2026 02:00 | 2026-03-29T00:00:00Z
+                                  | UTC            | 2026-02-10 00:00 to 2026-02-10 01:00 | 2026-02-10T00:00:00Z
+                                  | UTC            | 2026-02-10 00:00 to be checked | option time-format
             d MMM yyyy h:mm a z   |                | 1 Jul 2026 1:00 PM EDT         | 2026-07-01T17:00:00Z
             yyyy-MM-dd HH:mm zzzz |                | 2026-07-01 12:00 Eastern Standard Time | 2026-07-01T17:00:00Z
             yyyy-MM-dd HH:mm VV   |                | 2026-07-01 12:00 Europe/London | 2026-07-01T11:00:00Z
@@ -322,7 +348,8 @@ class TextReaderTest {
             dd.MM.yyyy HH:mm      | UTC            | 28.02.2026 24:00               | 2026-03-01T00:00:00Z
             dd.MM.yyyy HH:mm      | UTC            | 29.02.2026 10:00               | not a valid date
             """)
-    void readsTimesInAFormat(String format, @Nullable String zone, String time, String expected) throws IOException {
+    void readsTimesInAFormat(@Nullable String format, @Nullable String zone, String time, String expected)
+            throws IOException {
         String row = read(CSV, (HEADER + time + ",a,1,1").getBytes(UTF_8), timeOptions(List.of(), format, zone, null))
                 .getFirst();
         assertThat(
@@ -334,7 +361,6 @@ class TextReaderTest {
     }
 
     @Test
-    @ExpectedToFail("Java has only today's names for a zone's times")
     void readsANameThatWasOnceItsZonesSummerTime() throws IOException {
         readsTimesInAFormat("yyyy-MM-dd HH:mm z", "Africa/Windhoek", "2010-01-15 12:00 CAT", "2010-01-15T10:00:00Z");
     }
@@ -350,13 +376,6 @@ class TextReaderTest {
     void blamesAWrongPatternAndNotTheRows(String format, String advice) {
         assertThatThrownBy(() -> read(CSV, HEADER.getBytes(UTF_8), timeOptions(List.of(), format, null, null)))
                 .hasMessageContaining(advice);
-    }
-
-    @Test
-    void aSemicolonFileThatHasShownItsDecimalPointIsReadSoUntilItShowsAComma() throws IOException {
-        assertThat(read(CSV, "ts;site;id;load\n1;a;1;0.5\n1;a;1;1.500\n1;a;1;0,5\n1;a;1;0.5\n1;a;1;1.500").stream()
-                        .map(row -> row.contains(Chunk.TWO_WAYS)))
-                .containsExactly(false, false, false, false, true);
     }
 
     @ParameterizedTest
@@ -384,7 +403,9 @@ class TextReaderTest {
                 };
         TextOptions keepText = new TextOptions(
                 UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
-        Chunk chunk = TextReader.open(CSV, trickle, SCHEMA, keepText).read(lines.size());
+        Chunk chunk = new Text(CSV, () -> trickle, 0, keepText, false)
+                .read(trickle, new RowBuilder(SCHEMA, keepText, 0))
+                .read(lines.size());
         List<String> found = new ArrayList<>(List.of(HEADER.strip()));
         for (int row = 0; row < chunk.rows(); row++) {
             found.addAll(Collections.nCopies((int) chunk.lineOfRow()[row] - found.size() - 1, ""));
@@ -422,7 +443,7 @@ class TextReaderTest {
             text.append(wrong.format(LocalDateTime.of(2027, 1, 15, 0, 0).plusSeconds(row)))
                     .append(",a,1,1\n");
         }
-        InputStream in = new ByteArrayInputStream(text.toString().getBytes(UTF_8));
+        byte[] in = text.toString().getBytes(UTF_8);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
         Chunk chunk = TextReader.open(CSV, in, SCHEMA, TextOptions.DEFAULTS).read(rows);
@@ -507,7 +528,7 @@ class TextReaderTest {
     @Test
     void numbersAgreeWithBigDecimal() {
         Random random = new Random(2);
-        Numbers numbers = new Numbers(TextOptions.DecimalMark.POINT);
+        Numbers numbers = new Numbers(new DecimalMarks(TextOptions.DecimalMark.POINT, null, SCHEMA), 0);
         for (int round = 0; round < 200_000; round++) {
             BigDecimal number = BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(-2, 22));
             String text = random.nextInt(4) == 0 ? number.toString().replace("+", "") : number.toPlainString();
