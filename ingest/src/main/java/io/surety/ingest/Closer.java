@@ -79,7 +79,7 @@ final class Closer {
         if (releaseAtMs > clockMs) {
             nextMs = Math.min(nextMs, releaseAtMs);
         }
-        if (!releasing && (releaseAtMs <= clockMs || machine.needsRecall())) {
+        if (!releasing && (releaseAtMs <= clockMs || machine.needsRecall() || machine.canMakeRoom(proposer.room()))) {
             release();
         }
         checkIn(context.wallClock() ? Math.min(POLL_MS, nextMs - clockMs) : POLL_MS);

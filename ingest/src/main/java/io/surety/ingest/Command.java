@@ -26,6 +26,8 @@ sealed interface Command {
             case Foresee.TAG -> new Foresee(in.getLong(), Sequel.read(in));
             case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
             case Close.TAG -> new Close(in.getSigned());
+            case Remember.TAG -> new Remember(RefusedRows.read(in));
+            case Forget.TAG -> new Forget(RefusedRows.read(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -52,7 +54,7 @@ sealed interface Command {
         static final long AFTER_LOAN = Long.MIN_VALUE;
 
         static Ingest read(ByteReader in, int version) {
-            Stamp stamp = version < Formats.SETTLED_TERMS ? Stamp.of(in.getLong(), Integer.MAX_VALUE) : Stamp.read(in);
+            Stamp stamp = Stamp.read(in, version);
             return new Ingest(stamp, in.getLong(), in.getBytes(), version < Formats.SPILLS ? 0 : in.getVarint());
         }
 
@@ -163,6 +165,26 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             Formats.writeList(out.putByte(TAG), pages, page -> page.write(out));
+        }
+    }
+
+    /** Takes over what the parent has refused as `future`. */
+    record Remember(RefusedRows rows) implements Command {
+        static final int TAG = 20;
+
+        @Override
+        public void write(ByteWriter out) {
+            rows.write(out.putByte(TAG));
+        }
+    }
+
+    /** Lets rows that were sent back be saved at their senders' next try. */
+    record Forget(RefusedRows rows) implements Command {
+        static final int TAG = 21;
+
+        @Override
+        public void write(ByteWriter out) {
+            rows.write(out.putByte(TAG));
         }
     }
 

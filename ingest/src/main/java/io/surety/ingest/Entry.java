@@ -24,10 +24,7 @@ record Entry(
     byte[] encode(int expectedBytes) {
         ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
         Formats.writeTerms(out, terms);
-        out.putBoolean(wallClock)
-                .putInt(room.keys())
-                .putInt(room.openReadings())
-                .putInt(room.openSeconds());
+        room.write(out.putBoolean(wallClock));
         Formats.writeList(out, commands, command -> command.write(out));
         return out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs).toBytes();
     }
@@ -39,10 +36,7 @@ record Entry(
                 version,
                 Formats.readTerms(in, version),
                 version > Formats.OLDEST_VERSION && in.getBoolean(),
-                new Room(
-                        in.getInt(),
-                        in.getInt(),
-                        version < Formats.LIMITED_SECONDS ? Room.MOST.openSeconds() : in.getInt()),
+                Room.read(in, version),
                 Formats.readList(in, _ -> Command.read(in, version)),
                 in.getLong(),
                 in.getLong(),

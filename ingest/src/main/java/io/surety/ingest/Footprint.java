@@ -7,10 +7,14 @@ import java.util.function.LongSupplier;
 final class Footprint {
     private static final int ENTRIES_BETWEEN_VISITS = 32;
 
+    /** With days of open slides, a visit waits for more entries, or for more slides to open or close. */
+    private static final int SLIDES_VISITED_A_CHANGE = 128;
+
     private final BlockStore store;
     private final LongSupplier mostCachedBytes;
     private final int bytesPerOpenReading;
     private long visitedThrough = Long.MIN_VALUE;
+    private int visitedSlides;
     private int entriesSinceVisit;
     private long openBytes;
     private long lastOpenReadings;
@@ -28,8 +32,13 @@ final class Footprint {
      */
     long bytes(long openReadings) {
         active |= openReadings != lastOpenReadings;
+        // What has closed or spilled must not stay charged until the next visit.
+        openBytes -= Math.max(0, lastOpenReadings - openReadings) * bytesPerOpenReading;
         lastOpenReadings = openReadings;
-        if (visitedThrough != store.closedThrough() || ++entriesSinceVisit == ENTRIES_BETWEEN_VISITS) {
+        entriesSinceVisit++;
+        boolean due = visitedThrough != store.closedThrough() || entriesSinceVisit >= ENTRIES_BETWEEN_VISITS;
+        long changes = (long) entriesSinceVisit + Math.abs(store.openSlides() - visitedSlides);
+        if (due && changes * SLIDES_VISITED_A_CHANGE >= store.openSlides()) {
             visit();
         }
         long cachedBytes = store.shrinkCachesTo(mostCachedBytes.getAsLong());
@@ -46,6 +55,7 @@ final class Footprint {
 
     private void visit() {
         visitedThrough = store.closedThrough();
+        visitedSlides = store.openSlides();
         entriesSinceVisit = 0;
         openBytes = store.openBytes();
     }

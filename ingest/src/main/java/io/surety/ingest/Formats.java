@@ -13,6 +13,12 @@ final class Formats {
     /** Of entries and snapshots. */
     static final int VERSION = 6;
 
+    /** The first in which slides that are not held go to disk too, and the oldest have their {@link Headway}. */
+    static final int ANY_SPILLS = 6;
+
+    /** The first with {@link RefusedRows}. */
+    static final int REFUSED_ROWS = 6;
+
     /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
     static final int SETTLED_TERMS = 5;
 

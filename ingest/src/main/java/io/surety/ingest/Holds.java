@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which of the slides that are due stay open, under a stream's {@code outage}. Replicated. */
 final class Holds {
-    /** With three latenesses' worth more, so that slides which each wait that long still gain on the clock. */
-    private static final int SLIDES_WITH_RESERVE = 16;
-
     /**
      * A slide that has readings and is due or in a silence, or that has turned some away.
      *
@@ -41,15 +38,6 @@ final class Holds {
     /** Whether slides are open past their time, with leave to take readings. */
     boolean any() {
         return dueThrough > Math.max(store.closedThrough(), cutoffs.lateThrough());
-    }
-
-    /** While slides are held, some room is kept for the oldest few, since only their closing frees the rest. */
-    boolean leavesReserve(long slide) {
-        return any()
-                && slide
-                        > store.closedThrough()
-                                + SLIDES_WITH_RESERVE
-                                + 3 * cutoffs.timing().latenessMs() / 1000;
     }
 
     /** A reading that held slides have left no room for will be sent again, so its slide waits as if it had gained. */

@@ -19,12 +19,19 @@ final class Judge {
 
     private static final int CURSORS = 64;
 
+    /** Well past the time for which TCP and proxies keep trying. */
+    private static final long LONGEST_HOLD_UP_MS = 3_600_000;
+
     /** What the current batch knows of one open slide, to spare each row two tree lookups. */
     private static final class Cursor {
         long batchNumber;
         long slide;
         long room;
         long mostOpenReadings;
+        long mostOwnReadings;
+
+        /** Whether the batch may be a held-up copy of one that had a row of this slide refused as `future`. */
+        boolean mayBeRefused;
 
         /** Why its time lets it take no new reading. */
         @Nullable
@@ -43,6 +50,8 @@ final class Judge {
     private final Cutoffs cutoffs;
     private final Holds holds;
     private final AwaitedLoans loans;
+    private final Headway headway;
+    private final FutureRefusals refusals;
     private final RowChecks checks;
     private final Cursor[] cursors = new Cursor[CURSORS];
     private NumberedBatch numbered;
@@ -51,6 +60,7 @@ final class Judge {
     private long openReadings;
     private long weightOfSeconds;
     private Room room = Room.MOST;
+    private int version = Formats.VERSION;
 
     private long clockMs;
     private long arrivalMs;
@@ -62,6 +72,7 @@ final class Judge {
     private long lastSureTimeMs;
 
     private long arrivedMs;
+    private boolean dated;
     private long searchedSpills;
 
     Judge(
@@ -82,6 +93,8 @@ final class Judge {
         this.spills = spills;
         this.allowances = allowances;
         schema = spec.schema();
+        headway = new Headway(store, cutoffs);
+        refusals = cutoffs.refusals();
         checks = new RowChecks(schema);
         numbered = new NumberedBatch(schema);
         batch = numbered.readings();
@@ -112,6 +125,7 @@ final class Judge {
         lastTimeMs = cutoffs.lastTimeMs(stamp.sent(), clockMs);
         lastSureTimeMs = Math.min(lastTimeMs, cutoffs.lastTimeMs(stamp.arrived(), clockMs));
         arrivedMs = stamp.arrived().clockMs();
+        dated = stamp.dated();
         int[] ids = numbered.ids();
         // The leader's ids cannot be reused during this batch, but those that are found here can.
         boolean findsAll = numbered.hasManyStrangers();
@@ -143,9 +157,9 @@ final class Judge {
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
     }
 
-    /** The open readings, and as many more as their seconds count as. */
+    /** The open readings, and as many more as their seconds and the remembered refusals count as. */
     long openWeight() {
-        return openReadings + weightOfSeconds;
+        return openReadings + weightOfSeconds + refusals.rowCount();
     }
 
     /** What of that counts against the room. */
@@ -158,13 +172,22 @@ final class Judge {
         return store.closedThrough() >= loans.freeThrough() && holds.releaseAtMs() <= atMs;
     }
 
-    boolean hasRoom() {
-        return takenRoom() + weightOfAccounts() < room.openReadings();
+    /** With what it pays in advance. */
+    long chargedWeight() {
+        return openWeight() + headway.weight(openWeight());
     }
 
-    /** Whether one more second would leave the reserve free, however large it is. */
-    boolean hasRoomForRecall() {
-        return takenRoom() + weightOfAccounts() < room.openReadings() / 2;
+    boolean hasRoom() {
+        return usedRoom() < room.openReadings();
+    }
+
+    long usedRoom() {
+        return takenRoom() + weightOfAccounts();
+    }
+
+    /** That of the last entry. */
+    Room room() {
+        return room;
     }
 
     /** In open readings. */
@@ -172,8 +195,9 @@ final class Judge {
         return cutoffs.oldRules() ? 0 : allowances.heapBytes() / Room.bytesPerOpenReading(schema);
     }
 
-    void keepWithin(Room heapRoom) {
-        room = heapRoom;
+    void follow(Entry entry) {
+        room = entry.room();
+        version = entry.version();
     }
 
     /** The open slides have changed by other means than a verdict. */
@@ -202,8 +226,7 @@ final class Judge {
         if (!tenure.owns(slide)) {
             return Finding.ELSEWHERE;
         }
-        if (timeMs > lastSureTimeMs
-                && (timeMs > lastTimeMs || cutoffs.refusals().mayInclude(slide, arrivedMs))) {
+        if (timeMs > lastSureTimeMs && (timeMs > lastTimeMs || refusals.mayInclude(slide, arrivedMs))) {
             return judgeEarlyRow(keys, row, knownId, slide);
         }
         Cursor cursor = cursorOf(slide);
@@ -214,6 +237,9 @@ final class Judge {
         }
         if (cursor.tooLate != null) {
             return cursor.tooLate;
+        }
+        if (cursor.mayBeRefused && refusals.hasRow(RefusedRows.digestOf(batch, row, keys, knownId))) {
+            return Finding.SENT_BACK;
         }
         if (cursor.room <= 0) {
             if (allowances.refuses(slide)) {
@@ -263,8 +289,17 @@ final class Judge {
             // Its time has come while this attempt was on its way, and a resend may have been refused meanwhile.
             return Finding.ELSEWHERE;
         }
-        cutoffs.refusals().add(slide);
+        refusals.add(slide);
+        // A manual clock may get there at any moment.
+        boolean near = cutoffs.isBackfilling() || timeOf(row) <= futureAfterMs + LONGEST_HOLD_UP_MS;
+        if (version >= Formats.REFUSED_ROWS && near && slide <= RefusedRows.LAST_SLIDE) {
+            remember(RefusedRows.digestOf(batch, row, keys, knownId));
+        }
         return Finding.FUTURE;
+    }
+
+    void remember(long digest) {
+        refusals.remember(digest, room);
     }
 
     /** Null unless the row's identity is among a slide's readings, or may be in a spill that the leader has not searched. */
@@ -288,7 +323,7 @@ final class Judge {
     private int saveFollowing(int saved, int end) {
         long slide = StreamSchema.slideOf(timeOf(saved));
         Cursor cursor = cursorOf(slide);
-        if (cursor.readings == null || slide * 1000 - 1 > lastSureTimeMs) {
+        if (cursor.readings == null || cursor.mayBeRefused || slide * 1000 - 1 > lastSureTimeMs) {
             return saved;
         }
         int from = saved + 1;
@@ -306,7 +341,7 @@ final class Judge {
         SlideReadings slide = cursor.readings;
         return Math.min(
                 Math.max(0, cursor.mostOpenReadings - takenRoom()),
-                room.readingsOfOneSecond() - (slide == null ? 0 : slide.size()));
+                cursor.mostOwnReadings - (slide == null ? 0 : slide.size()));
     }
 
     private long timeOf(int row) {
@@ -339,8 +374,12 @@ final class Judge {
         cursor.slide = slide;
         cursor.readings = store.open(slide);
         cursor.tooLate = tooLate(slide);
-        cursor.mostOpenReadings =
-                room.openReadings() - weightOfAccounts() - (holds.leavesReserve(slide) ? room.reserve() : 0);
+        long forReadings = room.openReadings() - weightOfAccounts();
+        cursor.mostOpenReadings = version >= Formats.ANY_SPILLS
+                ? headway.limitFor(slide, openWeight(), forReadings)
+                : forReadings - (holds.any() ? headway.oldReserveFor(slide, room) : 0);
+        cursor.mostOwnReadings = Room.readingsOfOneSecond(Math.max(room.openReadings(), cursor.mostOpenReadings));
+        cursor.mayBeRefused = !dated && refusals.hasRowsOf(slide);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }
 }

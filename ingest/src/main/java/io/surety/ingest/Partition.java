@@ -14,6 +14,9 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.HashKeyTable;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +109,27 @@ public final class Partition {
     /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
         return withClock((reply, clockMs) -> intake.accept(batch, stamp, clockMs, reply));
+    }
+
+    /**
+     * Lets a batch of rows that were sent back be saved the next time. Call it only once nothing but their sender can send
+     * them again. That is why sending back does not do it: a node that lost the reply would try again by itself.
+     */
+    public CompletableFuture<?> forgetRefusals(byte[] batch) {
+        ReadingBatch rows = ReadingBatch.decode(spec.schema(), batch);
+        long[] digests = new long[rows.size()];
+        Arrays.setAll(
+                digests, row -> RefusedRows.digestOf(rows, row, machine.store().keys(), HashKeyTable.ABSENT));
+        return commit(new Command.Forget(new RefusedRows(LongList.of(digests))));
+    }
+
+    /** What its children must {@link #remember} before they inherit. Call it once the fence is committed. */
+    public CompletableFuture<RefusedRows> refusedPastFence() {
+        return sync().thenApply(_ -> machine.refusedPastFence());
+    }
+
+    public CompletableFuture<?> remember(RefusedRows rows) {
+        return commit(new Command.Remember(rows));
     }
 
     /** Commits the context's present clock and terms. Completes with the newest slide that earlier ones can have affected. */

@@ -25,9 +25,6 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** The same for a hold of many small seconds. */
     private static final int MOST_CLOSES_AN_ENTRY = 1 << 10;
 
-    /** So many of the oldest open slides never spill, and are called back once half as many are left before the next. */
-    private static final int SLIDES_ON_THE_HEAP = 16;
-
     private static final String SNAPSHOT = "a partition's snapshot";
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
@@ -44,6 +41,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Allowances allowances;
     private final AwaitedLoans loans = new AwaitedLoans();
     private final Judge judge;
+    private final Spiller spiller;
     private final Footprint footprint;
     private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
             (_, _) -> CompletableFuture.completedFuture(false);
@@ -73,6 +71,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans);
+        spiller = new Spiller(store, spills, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
         store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
@@ -99,16 +98,24 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return unnamedByLastTwo;
     }
 
-    /** Pages that come back early must leave room for the backlog of older slides. Else they wait until theirs can close. */
     boolean needsRecall() {
-        long next = store.closedThrough() + 1;
-        return (spills.oldestSlide() < next + SLIDES_ON_THE_HEAP / 2 && judge.hasRoomForRecall())
-                || (spills.oldestSlide() <= next && releaseAtMs() <= clockMs);
+        return spiller.wantsEarlyRecall(judge.room())
+                || (spills.oldestSlide() <= store.closedThrough() + 1 && releaseAtMs() <= clockMs);
+    }
+
+    /** Whether an entry with this room would take readings off the heap. */
+    boolean canMakeRoom(Room room) {
+        return spiller.canMakeRoom(room);
+    }
+
+    /** What it remembers of the slides past its fence. */
+    RefusedRows refusedPastFence() {
+        return cutoffs.refusals().rowsPast(tenure.through());
     }
 
     /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
     Command.Recall recall() {
-        return new Command.Recall(spills.readThrough(spills.oldestSlide()));
+        return spiller.recall(Math.min(closableThrough(clockMs), cutoffs.lateThrough()));
     }
 
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
@@ -216,7 +223,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         followTerms(entry, endMs);
-        judge.keepWithin(entry.room());
+        judge.follow(entry);
+        if (entry.version() >= Formats.ANY_SPILLS) {
+            spiller.makeRoom(entry.room());
+        }
         loans.answeredBefore(entry.answeredBeforeMs());
         for (Command command : entry.commands()) {
             results.add(run(command, endMs));
@@ -224,7 +234,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         advanceClock(entry.clockMs());
         if (holds.any()) {
             holds.noteGains(clockMs);
-            makeRoom(entry);
+            spiller.stowHeld(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), entry);
         }
         store.raiseFloor(safeFloor(entry.floor()));
         if (entry.version() >= Formats.FREED_KEYS) {
@@ -342,24 +352,6 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
     }
 
-    /** Packs the held slides, and spills the newest once they fill the room. */
-    private void makeRoom(Entry entry) {
-        Room room = entry.room();
-        boolean maySpill = entry.version() >= Formats.SPILLS;
-        long held = Math.min(cutoffs.dueThrough(clockMs), tenure.through());
-        boolean tight = maySpill && room.wantsTightPacking(judge.openWeight(), () -> store.looseRowsThrough(held));
-        if (store.packThrough(held, tight)) {
-            judge.recount();
-        }
-        long after = store.closedThrough() + SLIDES_ON_THE_HEAP;
-        if (maySpill
-                && room.wantsSpill(
-                        judge.openWeight(), () -> Room.weightOfPacked(spec.schema(), spills.bytesPast(after)))) {
-            spills.spillPast(after);
-            judge.recount();
-        }
-    }
-
     private void reportSize() {
         if (stopped) {
             return;
@@ -367,7 +359,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
-                footprint.bytes(judge.openWeight()) + allowances.heapBytes(),
+                footprint.bytes(judge.chargedWeight()) + allowances.heapBytes(),
                 retired ? 0 : store.keys().weight());
     }
 
@@ -381,6 +373,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 return allowances.lend(lend, judge::hasRoom);
             }
             case Command.Close(long through) -> cutoffs.closeThrough(through, endMs);
+            case Command.Remember(RefusedRows rows) -> rows.digests().forEach(judge::remember);
+            case Command.Forget(RefusedRows rows) -> cutoffs.refusals().forget(rows);
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
             case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
             case Command.Fence(long atLeast) -> {

@@ -183,7 +183,7 @@ final class Proposer {
                 failure -> settle(batches, () -> merged.forEach(pending -> pending.onFailure.accept(failure))));
     }
 
-    private Room room() {
+    Room room() {
         BlockStore store = machine.store();
         return context.room(store.keys().weight())
                 .withMoreSeconds(store.schema(), store.openSlides(), context.shareOfFreeBytes());

@@ -8,21 +8,37 @@ import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A partition's answer to a batch.
  *
  * @param elsewhere the rows, ascending, whose slides are its parent's or its children's. They have no verdict yet,
  *     though {@code verdicts} shows them as saved.
+ * @param sentBack likewise, the rows that their sender itself must send again: see {@link Partition#forgetRefusals}
  */
-public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
+public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> sentBack) {
     public void write(ByteWriter out) {
         Formats.writeList(out.putBytes(verdicts.encode()), elsewhere, row -> out.putVarint(row));
+        Formats.writeList(out, sentBack, row -> out.putVarint(row));
     }
 
     public static Receipt read(ByteReader in) {
-        return new Receipt(
-                Verdicts.decode(in.getBytes()), Formats.readList(in, _ -> in.getCount(ReadingBatch.MAX_ROWS)));
+        return new Receipt(Verdicts.decode(in.getBytes()), readRows(in), readRows(in));
+    }
+
+    private static List<Integer> readRows(ByteReader in) {
+        return Formats.readList(in, _ -> in.getCount(ReadingBatch.MAX_ROWS));
+    }
+
+    /** With the receipt of a batch that was made of the rows {@code elsewhere}. */
+    public Receipt followedBy(Receipt next) {
+        Builder both = new Builder(verdicts.rows());
+        both.scatter(
+                new Receipt(verdicts, List.of(), sentBack),
+                IntStream.range(0, verdicts.rows()).toArray());
+        both.scatter(next, elsewhere.stream().mapToInt(Integer::intValue).toArray());
+        return both.build();
     }
 
     /** Collects what became of a batch's rows, in any order. Those that it is not told of were saved. */
@@ -30,6 +46,7 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
         private final int rows;
         private final Verdicts.Builder verdicts = new Verdicts.Builder();
         private final List<Integer> elsewhere = new ArrayList<>();
+        private final List<Integer> sentBack = new ArrayList<>();
 
         public Builder(int rows) {
             this.rows = rows;
@@ -43,15 +60,21 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
             elsewhere.add(row);
         }
 
+        void sendBack(int row) {
+            sentBack.add(row);
+        }
+
         /** Adds the receipt of a sub-batch, whose row i was row {@code sourceRows[i]} of this one. */
         public void scatter(Receipt part, int[] sourceRows) {
             verdicts.scatter(part.verdicts, sourceRows);
             part.elsewhere.forEach(row -> handBack(sourceRows[row]));
+            part.sentBack.forEach(row -> sendBack(sourceRows[row]));
         }
 
         public Receipt build() {
             Collections.sort(elsewhere);
-            return new Receipt(verdicts.build(rows), elsewhere);
+            Collections.sort(sentBack);
+            return new Receipt(verdicts.build(rows), elsewhere, sentBack);
         }
     }
 }

@@ -1,7 +1,8 @@
 package io.surety.ingest;
 
 import io.surety.protocol.StreamSchema;
-import java.util.function.LongSupplier;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 
 /**
  * How much a partition may hold on the heap. The leader writes it into the log, so that every replica refuses the same
@@ -10,10 +11,12 @@ import java.util.function.LongSupplier;
  * @param keys in the units of the key table's weight, where a long text counts as several keys
  * @param openReadings packed readings and the open seconds themselves count as some
  * @param openSeconds how many may have readings. It bounds what one entry adds: see {@link #withMoreSeconds}
+ * @param spillRoom the open readings that the smallest replica could hold, counting one that has yet to arrive. It only
+ *     says when they are packed and spilled, and refuses none.
  */
-public record Room(int keys, int openReadings, int openSeconds) {
+public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     /** What the formats allow. */
-    public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24);
+    public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     /** About what a key takes at most in its partition, and again in a task's keyed operators. */
     private static final int BYTES_PER_KEY = 120;
@@ -38,7 +41,7 @@ public record Room(int keys, int openReadings, int openSeconds) {
 
     /** With seconds limited by their weight alone. */
     public Room(int keys, int openReadings) {
-        this(keys, openReadings, Integer.MAX_VALUE);
+        this(keys, openReadings, Integer.MAX_VALUE, openReadings);
     }
 
     /**
@@ -47,7 +50,26 @@ public record Room(int keys, int openReadings, int openSeconds) {
      */
     Room withMoreSeconds(StreamSchema schema, int presentSeconds, long heapBytes) {
         long more = Math.max(LEAST_MORE_SECONDS, heapBytes / bytesPerSecond(schema));
-        return new Room(keys, openReadings, (int) Math.min(openSeconds, presentSeconds + more));
+        return new Room(keys, openReadings, (int) Math.min(openSeconds, presentSeconds + more), spillRoom);
+    }
+
+    /** Spills as if the room were no larger than another. */
+    public Room spillingFor(Room smaller) {
+        return new Room(keys, openReadings, openSeconds, Math.min(spillRoom, smaller.spillRoom));
+    }
+
+    void write(ByteWriter out) {
+        out.putInt(keys).putInt(openReadings).putInt(openSeconds).putInt(spillRoom);
+    }
+
+    static Room read(ByteReader in, int version) {
+        int keys = in.getInt();
+        int readings = in.getInt();
+        return new Room(
+                keys,
+                readings,
+                version < Formats.LIMITED_SECONDS ? MOST.openSeconds : in.getInt(),
+                version < Formats.ANY_SPILLS ? readings : in.getInt());
     }
 
     /** How many open readings some open seconds count as, apart from the readings in them. */
@@ -64,8 +86,10 @@ public record Room(int keys, int openReadings, int openSeconds) {
     public static Room within(StreamSchema schema, long heapBytes, int presentKeys, long mostKeys) {
         long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * BYTES_PER_KEY);
         long keys = Math.min(mostKeys, heapBytes * 3 / 4 / BYTES_PER_KEY);
-        return new Room((int) Math.min(MOST.keys, keys), (int)
-                Math.min(MOST.openReadings, forReadings / bytesPerOpenReading(schema)));
+        long readings = forReadings / bytesPerOpenReading(schema);
+        return new Room(
+                (int) Math.min(MOST.keys, keys), (int) Math.min(MOST.openReadings, readings), MOST.openSeconds, (int)
+                        Math.min(MOST.spillRoom, readings));
     }
 
     /** The heap that {@link #within} allows for so many keys and open readings. */
@@ -78,23 +102,22 @@ public record Room(int keys, int openReadings, int openSeconds) {
         return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));
     }
 
-    /** Whether held readings that are too few for full pages should be packed anyway, so that they can spill. */
-    boolean wantsTightPacking(long openWeight, LongSupplier looseHeld) {
-        return openWeight > openReadings / 2 && looseHeld.getAsLong() > openReadings / 8;
+    /** The size that spilling goes by. */
+    int least() {
+        return Math.min(openReadings, spillRoom);
     }
 
-    /** Whether packed pages of this weight should go to disk: once the room is filling, and they are worth a write. */
-    boolean wantsSpill(long openWeight, LongSupplier pagesWeight) {
-        return openWeight > openReadings / 4 && pagesWeight.getAsLong() > openReadings / 32;
+    /** Others are offered the same free heap, so this comes early. Where only the formats limit the room, it can wait. */
+    boolean isCrowdedBy(long weight) {
+        return weight > Math.min(spillRoom / 2, openReadings / 4 * 3);
     }
 
-    /** Small, since the room is only a little more than what is held once a node runs short. */
-    long reserve() {
-        return openReadings / 8;
+    boolean isNearlyFilledBy(long weight) {
+        return weight > Math.min(spillRoom / 4 * 3, openReadings / 8 * 7);
     }
 
     /** A second is sorted, encoded and searched whole, which takes several times its own size. */
-    int readingsOfOneSecond() {
+    static long readingsOfOneSecond(long openReadings) {
         return openReadings / 4;
     }
 

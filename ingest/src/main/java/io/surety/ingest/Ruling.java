@@ -16,6 +16,8 @@ sealed interface Ruling {
         /** No verdict here: its slide is the parent's or a child's, it was in the future when this attempt began, or it cannot be called late yet. */
         ELSEWHERE,
         FUTURE,
+        /** No verdict: it was once refused as `future`, and this may be a copy that the network has held up since. */
+        SENT_BACK,
         OVER_RATE,
         /** No verdict yet: the partition must borrow allowance first. */
         DEFERRED,

@@ -87,6 +87,8 @@ final class RulingReader {
             case LATE -> give(first, end, Verdict.LATE, details.late);
             case ELSEWHERE ->
                 IntStream.range(first, end).map(this::requestRowOf).forEach(receipt::handBack);
+            case SENT_BACK ->
+                IntStream.range(first, end).map(this::requestRowOf).forEach(receipt::sendBack);
             case DEFERRED -> IntStream.range(first, end).forEach(deferred::add);
             case NO_ROOM -> throw new IllegalStateException("rows with no room have no verdict");
         }

@@ -12,8 +12,10 @@ import io.surety.protocol.bytes.ByteWriter;
  *     partition has refused any of that slide.
  * @param arrivedByMs the latest, or Long.MAX_VALUE. A row that it may not save is refused if it was in the future even then,
  *     since a large batch that runs into the future would have such a row at every try.
+ * @param dated whether {@code arrived} is no later than when its sender sent it. If not, the network may have held it up for
+ *     any time, and a row that was once refused as `future` is sent back.
  */
-public record Stamp(Known sent, Known arrived, long arrivedByMs) {
+public record Stamp(Known sent, Known arrived, long arrivedByMs, boolean dated) {
     /**
      * What a node knew of a stream.
      *
@@ -34,14 +36,24 @@ public record Stamp(Known sent, Known arrived, long arrivedByMs) {
 
     static Stamp of(long clockMs, int adopted) {
         Known known = new Known(clockMs, adopted);
-        return new Stamp(known, known, Long.MAX_VALUE);
+        return new Stamp(known, known, Long.MAX_VALUE, true);
     }
 
     public ByteWriter write(ByteWriter out) {
-        return arrived.write(sent.write(out)).putLong(arrivedByMs);
+        return arrived.write(sent.write(out)).putLong(arrivedByMs).putBoolean(dated);
     }
 
     public static Stamp read(ByteReader in) {
-        return new Stamp(Known.read(in), Known.read(in), in.getLong());
+        return read(in, Formats.VERSION);
+    }
+
+    static Stamp read(ByteReader in, int version) {
+        return version < Formats.SETTLED_TERMS
+                ? of(in.getLong(), Integer.MAX_VALUE)
+                : new Stamp(
+                        Known.read(in),
+                        Known.read(in),
+                        in.getLong(),
+                        version < Formats.REFUSED_ROWS || in.getBoolean());
     }
 }

@@ -152,15 +152,16 @@ class ChangingTermsTest {
         ReadingBatch refused = readings(arrivedMs + 12_000, 1);
         assertThat(stream.send(refused).of(0)).isEqualTo(Verdict.FUTURE);
         stream.advance(5_000);
-        Stamp stamp = new Stamp(new Stamp.Known(stream.clockMs(), 0), new Stamp.Known(arrivedMs, 0), Long.MAX_VALUE);
+        Stamp stamp =
+                new Stamp(new Stamp.Known(stream.clockMs(), 0), new Stamp.Known(arrivedMs, 0), Long.MAX_VALUE, true);
 
         assertThat(ingest(refused, stamp).elsewhere()).containsExactly(0);
-        assertThat(ingest(refused, new Stamp(stamp.sent(), stamp.arrived(), arrivedMs))
+        assertThat(ingest(refused, new Stamp(stamp.sent(), stamp.arrived(), arrivedMs, true))
                         .verdicts()
                         .of(0))
                 .isEqualTo(Verdict.FUTURE);
         assertThat(ingest(readings(arrivedMs + 14_000, 1), stamp))
-                .isEqualTo(new Receipt(Verdicts.allSaved(1), List.of()));
+                .isEqualTo(new Receipt(Verdicts.allSaved(1), List.of(), List.of()));
         Replay.check(stream, 0);
     }
 

@@ -662,7 +662,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail("the reserve is a share of the room, which can shrink below what is held")
     void soDoesOneWhoseRoomThenShrinks() {
         change(Timing.of(PLUGS, new Outage(0.95, 86_400_000)));
         stream.room = new Room(Integer.MAX_VALUE, 12_000);

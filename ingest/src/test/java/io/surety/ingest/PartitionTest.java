@@ -201,11 +201,12 @@ class PartitionTest {
                 .isEqualTo(ReadingBatch.MAX_ROWS);
     }
 
+    /** Readings that are alone in their seconds are too few to spill. */
     @Test
     void fullOpenSlidesAreOverloadedUntilOneCloses() {
-        for (int ms = 0; ms < Room.MOST.openReadings() / ReadingBatch.MAX_ROWS; ms++) {
-            stream.host.await(partition.ingest(
-                    fleet(now - 5000 + ms * 100L, ReadingBatch.MAX_ROWS).encode()));
+        stream.room = new Room(Integer.MAX_VALUE, 12);
+        for (int second = 0; second < 12; second++) {
+            assertThat(stream.send(fleet(now - 5000 + second * 1000L, 1))).isEqualTo(Verdicts.allSaved(1));
         }
         byte[] oneMore = fleet(now + 1, 1).encode();
         assertFails(partition.ingest(oneMore), ErrorCode.OVERLOADED);

@@ -31,6 +31,7 @@ class SparseSecondsTest implements Partition.Listener {
     private StreamSchema schema = schemaOf(1);
     private long clockMs = WEEK_SECONDS * 1000;
     private long chargedBytes;
+    private Room smallestRoom = Room.MOST;
 
     @ParameterizedTest
     @CsvSource({"1, 1, 0", "1, 1, 2000", "1, 5, 0", "1, 17, 2000", "20, 1, 0", "20, 1, 2000", "20, 17, 2000"})
@@ -50,6 +51,23 @@ class SparseSecondsTest implements Partition.Listener {
         assertThat(measured).isBetween(HEAP_BYTES / 3, HEAP_BYTES);
         assertThat(chargedBytes).isBetween(measured, 2 * measured);
         assertThat(ruling.findings()).allMatch(Ruling.Finding.NO_ROOM::equals);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5", "1, 40", "20, 17"})
+    void soAreSecondsThatHaveSpilled(int values, int readingsEach) {
+        schema = schemaOf(values);
+        List<PartitionMachine> only = new ArrayList<>(List.of(machine()));
+        send(only.getFirst(), 1, ReadingBatch.MAX_ROWS / readingsEach, readingsEach);
+        smallestRoom = new Room(0, 0);
+        send(only.getFirst(), 0, 1, 1);
+        assertThat(only.getFirst().spills().needed().through()).isPositive();
+        only.getFirst().shrinkIfIdle();
+
+        long with = liveBytes();
+        only.clear();
+
+        assertThat(chargedBytes).isBetween(with - liveBytes(), HEAP_BYTES);
     }
 
     @Test
@@ -119,7 +137,7 @@ class SparseSecondsTest implements Partition.Listener {
     }
 
     private Room room() {
-        return Room.within(schema, HEAP_BYTES, 0, Integer.MAX_VALUE);
+        return Room.within(schema, HEAP_BYTES, 0, Integer.MAX_VALUE).spillingFor(smallestRoom);
     }
 
     private ReadingBatch batchOf(long firstSecond, int seconds, int readingsEach) {

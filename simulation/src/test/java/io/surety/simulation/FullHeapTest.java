@@ -1,7 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
@@ -12,6 +12,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.sql.ManifestCompiler;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ class FullHeapTest {
     private static final int VALUES = 13;
     private static final int BATCH_ROWS = 1_000;
     private static final int FULL_SECONDS = 10;
+    private static final int LAST_SECOND = 20_000;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation();
@@ -121,14 +123,21 @@ class FullHeapTest {
         cluster.restart(node);
     }
 
-    /** Sends some full seconds, most of which close, and then smaller ones until they are refused. */
+    /** Sends some full seconds, most of which close, smaller ones that spill, and ones too thin for that until they are refused. */
     private void fill() {
         for (int second = 0; second < FULL_SECONDS; second++) {
             closeBefore(Math.max(0, second - 2));
             send(second, METERS);
         }
-        assertThatThrownBy(() -> IntStream.range(FULL_SECONDS, 190).forEach(second -> send(second, BATCH_ROWS)))
-                .hasStackTraceContaining("give the nodes more memory");
+        IntStream.range(FULL_SECONDS, 190).forEach(second -> send(second, BATCH_ROWS));
+        // The first refusal may be for heap that the logs hold only for a moment.
+        Throwable refusal = null;
+        for (int step = 1; step < LAST_SECOND / BATCH_ROWS; step++) {
+            int first = step * BATCH_ROWS;
+            refusal = catchThrowable(() -> send(meter -> first + meter, BATCH_ROWS));
+            simulation.runFor(2_000);
+        }
+        assertThat(refusal).hasStackTraceContaining("give the nodes more memory");
     }
 
     private void runWithinBudgets(BooleanSupplier done) {
@@ -148,7 +157,7 @@ class FullHeapTest {
     }
 
     private void assertCountsOnceClosed() {
-        closeBefore(200);
+        closeBefore(LAST_SECOND);
         ResultQuery query = Homes.query(START + 1, START + FULL_SECONDS, ResultQuery.Rows.ALL);
         assertThat(Results.read(cluster, 0, "count", query))
                 .extracting(result -> result.at("/rows/0/0").asInt())
@@ -172,7 +181,7 @@ class FullHeapTest {
                     time: ts
                     key: [meter]
                     lateness: 1s
-                    ahead: 5m
+                    ahead: 1d
                     clock: manual
                     partitions: %d
                 tasks:
@@ -198,12 +207,16 @@ class FullHeapTest {
     }
 
     private void send(int second, int meters) {
+        send(_ -> second, meters);
+    }
+
+    private void send(IntUnaryOperator secondOfMeter, int meters) {
         StreamRoute route = simulation.await(gateway().route("meters"));
         for (int first = 0; first < meters; first += BATCH_ROWS) {
             ReadingBatch batch = new ReadingBatch(route.schema(), BATCH_ROWS);
             for (int meter = first; meter < first + BATCH_ROWS; meter++) {
                 int row = batch.addRow();
-                batch.longs(0)[row] = (START + second) * 1000;
+                batch.longs(0)[row] = (START + secondOfMeter.applyAsInt(meter)) * 1000;
                 batch.longs(1)[row] = meter;
                 for (int value = 0; value < VALUES; value++) {
                     batch.longs(2 + value)[row] = simulation.random().nextLong();

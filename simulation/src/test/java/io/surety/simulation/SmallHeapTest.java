@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -303,7 +302,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("a move that has no other node to go to asks only whether its snapshot fits")
     void norDoesADrainOntoIt() {
         sendSteadilyWhileANodeJoins(24 << 20, "n3");
     }
@@ -335,7 +333,7 @@ class SmallHeapTest {
 
     private void floodUntilRefused() {
         assertThatThrownBy(() -> {
-                    for (int batch = 0; batch < 100; batch++) {
+                    for (int batch = 0; batch < 1_000; batch++) {
                         long first = batch / 10 * 5_000L;
                         send(batch % 10, 5_000, row -> first + row);
                         live.simulation.runFor(100);

@@ -167,7 +167,8 @@ final class IngestRouter {
                             Math.min(arrived.clockMs(), said.since().clockMs()),
                             Math.min(arrived.adopted(), said.since().adopted())),
                     // A view of a manual clock may have been old, so it proves nothing about what was in the future.
-                    sightedWhole() || (stream.definition().wallClock() && !prompt) ? begunByMs() : Long.MAX_VALUE);
+                    sightedWhole() || (stream.definition().wallClock() && !prompt) ? begunByMs() : Long.MAX_VALUE,
+                    true);
         }
 
         /** Whether the sighting shows the true clock at a time when the sender had every row. */

@@ -28,6 +28,6 @@ final class Misrouted {
         }
         Set<Integer> elsewhere = new TreeSet<>(receipt.elsewhere());
         IntStream.range(0, batch.size()).filter(own.negate()).forEach(elsewhere::add);
-        return new Receipt(verdicts.build(batch.size()), List.copyOf(elsewhere));
+        return new Receipt(verdicts.build(batch.size()), List.copyOf(elsewhere), receipt.sentBack());
     }
 }

@@ -11,8 +11,9 @@ import io.surety.storage.Span;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class BlockStore implements BlockSource {
     private final Long2IntLinkedOpenHashMap picks = new Long2IntLinkedOpenHashMap();
 
     private Runnable onCached = () -> {};
+    private OpenTotals totals = new OpenTotals();
     private HashKeyTable keys;
     private long closedThrough;
     private long floor;
@@ -123,7 +126,12 @@ public final class BlockStore implements BlockSource {
         if (slide <= closedThrough) {
             throw new IllegalArgumentException("slide " + slide + " is closed");
         }
-        return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, spares));
+        return open.computeIfAbsent(slide, _ -> counted(new SlideReadings(layout, slide, spares)));
+    }
+
+    private SlideReadings counted(SlideReadings readings) {
+        totals.opened(readings);
+        return readings;
     }
 
     /** How many open slides have readings. */
@@ -157,22 +165,44 @@ public final class BlockStore implements BlockSource {
      * Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed.
      *
      * @param tight whether to make pages that are far from full too
+     * @param mayListKeys false to replay a log from before {@link PackedKeys} had lists
      */
-    public boolean packThrough(long slide, boolean tight) {
+    public boolean packThrough(long slide, boolean tight, boolean mayListKeys) {
         boolean changed = false;
-        for (SlideReadings readings : open.headMap(slide + 1).values()) {
-            changed |= readings.pack(tight);
+        for (long each : mayPack(tight).headSet(slide + 1)) {
+            changed |= open.get(each).pack(tight, mayListKeys);
         }
         return changed;
     }
 
+    /** The same from the newest slide back, until so many rows are done. */
+    public void packNewest(long rows, boolean tight) {
+        LongBidirectionalIterator slides = mayPack(tight).iterator(Long.MAX_VALUE);
+        for (long done = 0; done < rows && slides.hasPrevious(); ) {
+            SlideReadings readings = open.get(slides.previousLong());
+            done += readings.packableRows(tight);
+            var _ = readings.pack(tight, true);
+        }
+    }
+
+    /** How many rows packing would take. */
+    public long packableRows(boolean tight) {
+        return tight ? totals.settled().tightlyPackableRows : totals.settled().packableRows;
+    }
+
+    private LongSortedSet mayPack(boolean tight) {
+        return tight ? open.keySet() : totals.settled().packable;
+    }
+
     /** The oldest slide that has packed readings, or {@code limit} if that comes first. */
     public long oldestPacked(long limit) {
-        return open.headMap(limit).long2ObjectEntrySet().stream()
-                .filter(entry -> entry.getValue().packedRows() > 0)
-                .mapToLong(Long2ObjectMap.Entry::getLongKey)
-                .findFirst()
-                .orElse(limit);
+        // A stream would first count all the slides.
+        for (SlideReadings readings : open.headMap(limit).values()) {
+            if (readings.packedRows() > 0) {
+                return readings.slide();
+            }
+        }
+        return limit;
     }
 
     public int packedRowsIn(long openSlide) {
@@ -180,20 +210,32 @@ public final class BlockStore implements BlockSource {
         return readings == null ? 0 : readings.packedRows();
     }
 
-    /** The open slides' readings that are not packed. Visits each of those slides. */
+    /** The open slides' readings that are not packed. */
     public long looseRows() {
-        return open.values().stream().mapToLong(SlideReadings::looseRows).sum();
+        return totals.settled().looseRows;
     }
 
     public long looseRowsThrough(long slide) {
-        return open.headMap(slide + 1).values().stream()
-                .mapToLong(SlideReadings::looseRows)
-                .sum();
+        return sumThrough(slide, SlideReadings::looseRows);
     }
 
-    /** The heap that the packed ones take, which is the same at every replica. Visits each open slide. */
+    /** The heap that the packed ones take, which is the same at every replica. */
     public long packedBytes() {
-        return open.values().stream().mapToLong(SlideReadings::packedBytes).sum();
+        return totals.settled().packedBytes;
+    }
+
+    public long packedBytesThrough(long slide) {
+        return sumThrough(slide, SlideReadings::packedBytes);
+    }
+
+    /** Visits the slides up to this one, and not those past it. */
+    long pageBytesPast(long slide) {
+        return totals.settled().pageBytes
+                - sumThrough(slide, readings -> readings.packed().pageBytes());
+    }
+
+    private long sumThrough(long slide, ToLongFunction<SlideReadings> measure) {
+        return open.headMap(slide + 1).values().stream().mapToLong(measure).sum();
     }
 
     /** The heap that the open slides take. Visits each of them. */
@@ -262,6 +304,7 @@ public final class BlockStore implements BlockSource {
         List<Span.Item> items = new ArrayList<>();
         while (!open.isEmpty() && open.firstLongKey() <= slide) {
             long closing = open.firstLongKey();
+            totals.closed(open.get(closing));
             SlideReadings readings = open.remove(closing).unpacked();
             lastClosedRows = readings.size();
             PagedBlock block = readings.seal(buffers());
@@ -367,9 +410,10 @@ public final class BlockStore implements BlockSource {
         floor = in.getSigned();
         keys = HashKeyTable.read(schema, hashSeed, in);
         open.clear();
+        totals = new OpenTotals();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             long slide = in.getSigned();
-            open.put(slide, SlideReadings.read(layout, slide, spares, in, hasPacked));
+            open.put(slide, counted(SlideReadings.read(layout, slide, spares, in, hasPacked)));
         }
     }
 

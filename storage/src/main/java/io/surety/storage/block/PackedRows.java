@@ -4,7 +4,6 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -45,11 +44,9 @@ final class PackedRows {
     }
 
     /** Those on the heap. Any that have gone to {@link Spills} came before them. */
-    private final List<Page> pages = new ArrayList<>(0);
+    private final ArrayList<Page> pages = new ArrayList<>(0);
 
-    /** A bit for each key id that has a reading here. */
-    private long[] keys = LongArrays.EMPTY_ARRAY;
-
+    private PackedKeys keys = PackedKeys.NONE;
     private int rows;
     private long pageBytes;
 
@@ -60,7 +57,7 @@ final class PackedRows {
 
     /** The same at every replica. */
     long heapBytes() {
-        return pageBytes + (long) keys.length * Long.BYTES;
+        return pageBytes + keys.heapBytes();
     }
 
     long pageBytes() {
@@ -68,13 +65,16 @@ final class PackedRows {
     }
 
     boolean hasKey(int keyId) {
-        return keyId / Long.SIZE < keys.length && (keys[keyId / Long.SIZE] & 1L << keyId) != 0;
+        return keys.contains(keyId);
     }
 
     /** Takes a page off the heap. Its rows and keys still count. */
     Page spillOldest() {
         Page page = pages.removeFirst();
         pageBytes -= page.heapBytes();
+        if (pages.isEmpty()) {
+            pages.trimToSize();
+        }
         return page;
     }
 
@@ -89,21 +89,19 @@ final class PackedRows {
         rows += spilledRows;
     }
 
-    void addAll(int[] stamps, long[][] columns, int size) {
+    void addAll(int[] stamps, long[][] columns, int size, boolean mayListKeys) {
         long[] order = new long[size];
         Arrays.setAll(order, row -> (long) (stamps[row] >>> SlideReadings.MILLISECOND_BITS) << Integer.SIZE | row);
         Arrays.sort(order);
-        int words = idOf(order[size - 1]) / Long.SIZE + 1;
-        keys = words > keys.length ? Arrays.copyOf(keys, words) : keys;
+        int[] ids = Arrays.stream(order).mapToInt(PackedRows::idOf).toArray();
+        keys = keys.with(ids, mayListKeys);
         long[] field = new long[Math.min(size, PAGE_ROWS)];
         ByteWriter out = new ByteWriter();
         for (int from = 0; from < size; from += PAGE_ROWS) {
             int count = Math.min(PAGE_ROWS, size - from);
             out.resize(0);
             for (int i = 0; i < count; i++) {
-                int id = idOf(order[from + i]);
-                keys[id / Long.SIZE] |= 1L << id;
-                field[i] = id;
+                field[i] = ids[from + i];
             }
             PackedLongs.write(out, field, 0, count);
             for (int i = 0; i < count; i++) {
@@ -151,7 +149,7 @@ final class PackedRows {
     }
 
     void write(ByteWriter out) {
-        PackedLongs.write(out.putVarint(keys.length), keys, 0, keys.length);
+        keys.write(out);
         out.putVarint(pages.size());
         pages.forEach(page -> out.putVarint(page.rows)
                 .putVarint(page.firstId)
@@ -160,8 +158,7 @@ final class PackedRows {
     }
 
     void restore(ByteReader in) {
-        keys = new long[PackedLongs.readCount(in)];
-        PackedLongs.read(in, keys, 0, keys.length);
+        keys = PackedKeys.read(in);
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             add(new Page(
                     in.getCount(PAGE_ROWS),

@@ -54,6 +54,9 @@ public final class SlideReadings {
     /** The readings that came before those in the arrays. */
     private final PackedRows packed = new PackedRows();
 
+    /** Those that count it as it is now. */
+    private @Nullable OpenTotals totals;
+
     SlideReadings(BlockColumns layout, long slide, SpareColumns spares) {
         this.layout = layout;
         this.slide = slide;
@@ -105,8 +108,28 @@ public final class SlideReadings {
         return size;
     }
 
+    long slide() {
+        return slide;
+    }
+
     PackedRows packed() {
         return packed;
+    }
+
+    PackedRows packedToChange() {
+        changing();
+        return packed;
+    }
+
+    void countedIn(OpenTotals sums) {
+        totals = sums;
+    }
+
+    private void changing() {
+        if (totals != null) {
+            totals.changing(this);
+            totals = null;
+        }
     }
 
     int packedRows() {
@@ -129,6 +152,7 @@ public final class SlideReadings {
 
     /** Adds a row of this slide whose identity is new. */
     public void add(int keyId, ReadingBatch batch, int row) {
+        changing();
         if (size == stamps.length) {
             grow();
         }
@@ -142,6 +166,7 @@ public final class SlideReadings {
 
     /** Like {@link #add}, for rows [from, to). */
     public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
+        changing();
         while (size + to - from > stamps.length) {
             grow();
         }
@@ -164,14 +189,22 @@ public final class SlideReadings {
                         keyId, page -> spares.decoded(page, this::decode).compareLoose(keyId, batch, row));
     }
 
-    /** Packs the rows that are loose, once there are enough for that to pay, or if tight to save anything. Says whether it did. */
-    boolean pack(boolean tight) {
-        if (size < (tight ? FEWEST_THAT_SAVE : Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS))) {
+    /** The loose rows, once there are enough for packing to pay, or if tight to save anything. */
+    int packableRows(boolean tight) {
+        return size < (tight ? FEWEST_THAT_SAVE : Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS))
+                ? 0
+                : size;
+    }
+
+    /** Packs the {@link #packableRows}, and says whether there were any. */
+    boolean pack(boolean tight, boolean mayListKeys) {
+        if (packableRows(tight) == 0) {
             return false;
         }
-        packed.addAll(stamps, columns, size);
+        packedToChange().addAll(stamps, columns, size, mayListKeys);
         size = 0;
-        resize(0);
+        stamps = IntArrays.EMPTY_ARRAY;
+        Arrays.fill(columns, LongArrays.EMPTY_ARRAY);
         keyMarks = LongArrays.EMPTY_ARRAY;
         markedRows = 0;
         scans = 0;

@@ -26,6 +26,9 @@ public final class Spills {
     private static final int MOST_BYTES_A_SPILL = 2 << 20;
     private static final int MOST_BYTES_A_RETURN = 1 << 20;
 
+    /** One entry closes no more slides than this. */
+    private static final int MOST_PAGES_A_RETURN = 1 << 10;
+
     /** A stub and its place in the list. */
     private static final int STUB_BYTES = 48;
 
@@ -86,10 +89,15 @@ public final class Spills {
         return pages * STUB_BYTES;
     }
 
-    /** What spilling the slides past this one would move. Visits each of them. */
+    /** What spilling the slides past this one would move. */
     public long bytesPast(long slide) {
-        return store.openPast(slide).values().stream()
-                .mapToLong(readings -> readings.packed().pageBytes())
+        return store.pageBytesPast(slide);
+    }
+
+    /** No less than the heap would gain if a slide's pages came back. */
+    public long bytesOf(long slide) {
+        return bySlide.getOrDefault(slide, List.of()).stream()
+                .mapToLong(stub -> (long) STUB_BYTES + stub.length)
                 .sum();
     }
 
@@ -97,9 +105,9 @@ public final class Spills {
     public void spillPast(long slide) {
         ByteWriter out = new ByteWriter();
         for (long each : List.copyOf(store.openPast(slide).keySet()).reversed()) {
-            PackedRows packed = readingsOf(each).packed();
-            while (packed.pageBytes() > 0 && out.size() < MOST_BYTES_A_SPILL) {
-                PackedRows.Page page = packed.spillOldest();
+            SlideReadings readings = readingsOf(each);
+            while (readings.packed().pageBytes() > 0 && out.size() < MOST_BYTES_A_SPILL) {
+                PackedRows.Page page = readings.packedToChange().spillOldest();
                 add(
                         each,
                         new Stub(
@@ -120,7 +128,7 @@ public final class Spills {
         long bytes = 0;
         for (Map.Entry<Long, List<Stub>> each : bySlide.headMap(slide, true).entrySet()) {
             for (Stub stub : each.getValue().reversed()) {
-                if (bytes >= MOST_BYTES_A_RETURN) {
+                if (bytes >= MOST_BYTES_A_RETURN || read.size() == MOST_PAGES_A_RETURN) {
                     return read;
                 }
                 read.add(new Returned(
@@ -136,7 +144,7 @@ public final class Spills {
         List<Stub> stubs = bySlide.get(page.slide);
         if (stubs != null && stubs.getLast().spill == page.spill && stubs.getLast().offset == page.offset) {
             Stub stub = stubs.removeLast();
-            readingsOf(page.slide).packed().takeBack(pageOf(stub, page.bytes));
+            readingsOf(page.slide).packedToChange().takeBack(pageOf(stub, page.bytes));
             pagesBySpill.compute(stub.spill, (_, count) -> count > 1 ? count - 1 : null);
             pages--;
             if (stubs.isEmpty()) {
@@ -226,13 +234,13 @@ public final class Spills {
                         in.getCount(Integer.MAX_VALUE),
                         in.getCount(Integer.MAX_VALUE));
                 add(slide, stub);
-                readings.packed().countSpilled(stub.rows);
+                readings.packedToChange().countSpilled(stub.rows);
             }
         }
     }
 
     private void add(long slide, Stub stub) {
-        bySlide.computeIfAbsent(slide, _ -> new ArrayList<>()).add(stub);
+        bySlide.computeIfAbsent(slide, _ -> new ArrayList<>(1)).add(stub);
         pagesBySpill.merge(stub.spill, 1, Integer::sum);
         pages++;
     }
