@@ -26,6 +26,8 @@ import picocli.CommandLine.ScopeType;
             TrainCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ApplyCommand.class,
             DeleteCommand.class,
             IngestCommand.class,

@@ -35,8 +35,9 @@ export async function drawTop(task, choice) {
     return html("a", { href }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);
   });
   const rows = result.rows.map((row) => row.map((value, column) => cell(value, result.types[result.columns[column]])));
-  const { level, complete } = result.quality;
-  const label = `${level}${complete ? "" : ", with some rows withheld"}`;
+  const { level, complete, gap } = result.quality;
+  const lacking = gap ? `; a restore gave up the readings from ${timestamp(gap[0])} to ${timestamp(gap[1])}` : "";
+  const label = `${level}${complete ? "" : ", with some rows withheld"}${lacking}`;
   return [
     table(headings, rows, key ? `This result has no row for ${key}.` : "This result has no rows."),
     note(`${result.rows.length} of ${number(result.row_count)} rows${key ? ` for ${key}` : ""} at ${time(result.window_end * 1000)}, ${label}`),
