@@ -40,7 +40,7 @@ Reporting a fresh `SinkRecord` is within the API, but Connect then serializes th
 ## A deleted topic stalled the rest
 
 At a rebalance Connect commits every partition if the task offers any, and the consumer tries a missing topic for 60 s. Leaving that topic out of the offer therefore changes nothing.
-Always committing by ourselves would end Connect's offset metrics. So the task lists the topics at each of Connect's commits, and only if one is gone commits the rest itself and offers nothing.
+Always committing by ourselves would end Connect's offset metrics. So the task lists the topics at each of Connect's commits, and if one is gone, or the list does not come, commits the rest itself and offers nothing.
 Its own commits, which prove ownership, had the same mistake: they now list the topics after a failure, so a deletion costs one second. A topic that is deleted in the milliseconds between the list and Connect's commit can still stall it.
 
 **Tests.** `SinkIT` has one for each, with a real broker and worker. `BacklogTest.aDeletedTopicIsLeftOutOfCommits` covers the task's own commits.

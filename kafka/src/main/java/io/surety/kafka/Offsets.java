@@ -122,7 +122,8 @@ final class Offsets {
         if (consumer == null) {
             return true;
         }
-        Set<TopicPartition> live = topicsInDoubt ? existing(consumer, finished.keySet()) : finished.keySet();
+        Set<TopicPartition> live = new HashSet<>(finished.keySet());
+        var _ = topicsInDoubt && dropDeleted(consumer, live);
         boolean proven = !live.isEmpty() && commit(consumer, live);
         topicsInDoubt = !proven || live.size() < finished.size();
         return proven;
@@ -130,12 +131,12 @@ final class Offsets {
 
     /**
      * What Connect is to commit of these partitions. Given any offset it commits them all, and at a rebalance it tries a
-     * deleted topic's for a minute, in which it reads nothing. So beside a deleted topic the rest are committed here.
+     * deleted topic's for a minute, in which it reads nothing. So unless all topics exist, the commit is made here.
      */
     Map<TopicPartition, OffsetAndMetadata> offer(Set<TopicPartition> partitions) {
         if (consumer != null) {
-            Set<TopicPartition> live = existing(consumer, partitions);
-            if (live.size() < partitions.size()) {
+            Set<TopicPartition> live = new HashSet<>(partitions);
+            if (!dropDeleted(consumer, live) || live.size() < partitions.size()) {
                 var _ = commit(consumer, live);
                 return Map.of();
             }
@@ -143,14 +144,24 @@ final class Offsets {
         return committable(partitions);
     }
 
-    /** All of them, if Kafka does not say. It lists every topic, since asking for one by name may create it. */
-    private static Set<TopicPartition> existing(Consumer<?, ?> member, Set<TopicPartition> partitions) {
-        Set<TopicPartition> live = new HashSet<>(partitions);
-        var _ = attempt(member, () -> {
+    /** Returns false if Kafka did not say. It lists every topic, since asking for one by name may create it. */
+    private static boolean dropDeleted(Consumer<?, ?> member, Set<TopicPartition> partitions) {
+        Runnable drop = () -> {
             Set<String> topics = member.listTopics(PATIENCE).keySet();
-            live.removeIf(partition -> !topics.contains(partition.topic()));
+            partitions.removeIf(partition -> !topics.contains(partition.topic()));
+        };
+        return attempt(member, () -> {
+            try {
+                drop.run();
+            } catch (WakeupException _) {
+                // A task that is being stopped needs the answer for its last commit.
+                try {
+                    drop.run();
+                } finally {
+                    member.wakeup();
+                }
+            }
         });
-        return live;
     }
 
     private boolean commit(Consumer<?, ?> member, Collection<TopicPartition> partitions) {

@@ -223,6 +223,7 @@ class SinkIT {
     private static void connect(String name, Map<String, String> further) throws Exception {
         Map<String, String> settings = settings(name);
         settings.put("consumer.override.metadata.max.age.ms", "500");
+        settings.put("errors.deadletterqueue.context.headers.enable", "true");
         settings.putAll(further);
         create(name, settings);
     }
