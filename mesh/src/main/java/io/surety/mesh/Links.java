@@ -27,7 +27,7 @@ public record Links(
                 platform,
                 peers.self(),
                 (node, lane, message) -> messenger.send(
-                        node, lane, Messenger.Kind.CONSENSUS, out -> out.putRaw(message, 0, message.length)),
+                        node, lane, Messenger.Kind.CONSENSUS, out -> out.putRaw(message.reserve(0), 0, message.size())),
                 fileSizes.logSegmentBytes(),
                 fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);
@@ -39,6 +39,8 @@ public record Links(
         };
         follow.accept(formation.identity());
         formation.onChange(follow);
+        consensus.setSharedTime(
+                () -> clock.nowMs() == ClusterClock.UNKNOWN ? platform.clock().wallMs() : clock.nowMs());
         consensus.setRoundTrip(peers::nearestRoundTripMs);
         consensus.setMayLead(false);
         peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
