@@ -6,8 +6,6 @@
     </encoder>
   </appender>
 
-  <!-- MicroRaft reports every election and every slow follower of every group. -->
-  <logger name="io.microraft" level="${surety.log.raft:-ERROR}"/>
   <logger name="io.surety" level="${surety.log:-INFO}"/>
   <logger name="io.surety.cluster.services.Milestone" level="${surety.log.milestones:-OFF}"/>
   <root level="WARN">

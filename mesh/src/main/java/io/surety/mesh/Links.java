@@ -39,8 +39,6 @@ public record Links(
         };
         follow.accept(formation.identity());
         formation.onChange(follow);
-        consensus.setSharedTime(
-                () -> clock.nowMs() == ClusterClock.UNKNOWN ? platform.clock().wallMs() : clock.nowMs());
         consensus.setRoundTrip(peers::nearestRoundTripMs);
         consensus.setMayLead(false);
         peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
