@@ -32,7 +32,7 @@ streams:
       - topic: "{device}/events/rpc"
         when: /params/em1:*/act_power
         json: {ts: /params/ts, channel: "*", power: "/params/em1:*/act_power"}
-      # The first generation sends a bare number, with no time. One that is sent again may count again.
+      # The first generation sends a bare number, with no time. Below QoS 2, one that is sent again may count again.
       - topic: shellies/{device}/relay/{channel}/power
         csv: [power]
         time: arrival

@@ -15,7 +15,7 @@ streams:
       - topic: zigbee2mqtt/{device}
         when: [/power, /last_seen]
         json: {ts: /last_seen}
-      # By default there is no last_seen. Such a message may count again if it is sent again.
+      # By default there is no last_seen. Below QoS 2, such a message may count again if it is sent again.
       - topic: zigbee2mqtt/{device}
         when: /power
         time: arrival

@@ -16,6 +16,7 @@ enum Targets {
     PEER_PORT(2_000, PeerTarget::node),
     FILES(2_000, FileTarget::create),
     FILE_CONTENTS(20_000, ContentTarget::create),
+    SESSIONS(10_000, SessionsTarget::create),
     SNAPSHOTS(2_000, SnapshotTarget::create);
 
     final int inputs;

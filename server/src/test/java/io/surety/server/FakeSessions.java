@@ -12,20 +12,28 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
-/** The real machines, with no replication. */
+/** The real machines, with no replication. The clock stands still, so it is moved for a step that is told to wait. */
 final class FakeSessions implements MqttSessions {
     final AtomicInteger commits = new AtomicInteger();
     final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
-    volatile int groups = 1;
+    final Queue<Step> taken = new ConcurrentLinkedQueue<>();
     volatile long maxBytes = 1 << 24;
     volatile Function<List<Step>, CompletableFuture<Void>> beforeCommit = _ -> CompletableFuture.completedFuture(null);
     volatile Function<List<Step>, CompletableFuture<Void>> beforeReply = _ -> CompletableFuture.completedFuture(null);
     private final Map<Integer, SessionMachine> machines = new HashMap<>();
     private final LongSupplier clockMs;
-    private volatile boolean placed;
+    private int groups = 1;
+    private boolean placed;
+    private long waitedMs;
 
     FakeSessions(LongSupplier clockMs) {
         this.clockMs = clockMs;
+    }
+
+    /** For nodes that start afterwards. */
+    synchronized void regroup(int count) {
+        groups = count;
+        machines.clear();
     }
 
     @Override
@@ -44,8 +52,12 @@ final class FakeSessions implements MqttSessions {
 
     private synchronized List<Reply> commit(int group, List<Step> steps) {
         List<Reply> given = machines.computeIfAbsent(group, _ -> new SessionMachine(group, groups))
-                .apply(commits.incrementAndGet(), SessionMachine.command(clockMs.getAsLong(), maxBytes, steps));
+                .apply(
+                        commits.incrementAndGet(),
+                        SessionMachine.command(clockMs.getAsLong() + waitedMs, maxBytes, steps));
+        waitedMs += given.contains(Status.AGAIN) ? 200 : 0;
         replies.addAll(given);
+        taken.addAll(steps);
         return given;
     }
 }

@@ -8,10 +8,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.api.MqttSessions;
 import io.surety.protocol.Routing;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mapped messages that meet a change of their mapping, the close of their second, or the end of their connection. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -66,12 +68,25 @@ class MappedFaultsTest {
         return node;
     }
 
+    private void stop(Server node) {
+        open.remove(node);
+        node.close();
+    }
+
+    private void awaitTimesGiven(int count) throws InterruptedException {
+        while (gateway.sessions.replies.stream()
+                        .filter(MqttSessions.Stamped.class::isInstance)
+                        .count()
+                < count) {
+            Thread.sleep(1);
+        }
+    }
+
     private MqttClient connect(Server node) throws IOException {
         return connect(node, false);
     }
 
     private MqttClient connect(Server node, boolean cleanStart) throws IOException {
-        gateway.servers.nowMs.addAndGet(10);
         MqttClient connected = new MqttClient(node.mqttPort(), MqttVersion.MQTT_5, "plug", cleanStart);
         open.add(connected);
         return connected;
@@ -283,33 +298,30 @@ class MappedFaultsTest {
         assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_001L, 1L), List.of(7_002L, 1L));
     }
 
-    /** Sends equal readings through two nodes in one millisecond. The second's first attempt gets no reply. */
-    private int countThroughTwoNodes(Server second) throws IOException {
-        gateway.servers.ranked = true;
-        client.publish(1, "meter", "1,1");
-        assertSaved(client);
-        gateway.beforeIngest = () -> {
-            gateway.beforeIngest = () -> completedFuture(null);
-            return failedFuture(SuretyException.unavailable("no reply"));
-        };
-        MqttClient another = connect(second);
-        another.publish(1, "meter", "1,1");
-        assertSaved(another);
+    /** Sends equal readings through so many nodes in one millisecond. Each one's first attempt gets no reply. */
+    private int countThrough(int nodes) throws IOException {
+        gateway.sessions.regroup(Math.min(nodes, 16));
+        for (int node = 0; node < nodes; node++) {
+            gateway.beforeIngest = () -> {
+                gateway.beforeIngest = () -> completedFuture(null);
+                return failedFuture(SuretyException.unavailable("no reply"));
+            };
+            try (MqttClient sender = new MqttClient(startNode().mqttPort(), MqttVersion.MQTT_5, "plug-" + node)) {
+                sender.publish(1, "meter", "1,1");
+                assertSaved(sender);
+            }
+        }
         return gateway.saved.size();
     }
 
     @Test
     void soDoTwoThatComeThroughTwoNodes() throws IOException {
-        assertThat(countThroughTwoNodes(other)).isEqualTo(2);
+        assertThat(countThrough(2)).isEqualTo(2);
     }
 
     @Test
-    @ExpectedToFail("past 16 nodes, some share their milliseconds")
-    void soDoTwoThatComeThroughTwoOfSeventeenNodes() throws IOException {
-        for (int node = 3; node < 17; node++) {
-            var _ = gateway.servers.add(question -> question.clone());
-        }
-        assertThat(countThroughTwoNodes(startNode())).isEqualTo(2);
+    void soDoThoseThatComeThroughSeventeenNodes() throws IOException {
+        assertThat(countThrough(17)).isEqualTo(17);
     }
 
     /** Its first attempt saves home 1's reading, and the node gives up since it cannot tell. */
@@ -411,7 +423,6 @@ class MappedFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("a node that started after the first send cannot tell what its client did in between")
     void soDoesOneThatIsSentToANodeThatStartedSince() throws IOException {
         publishWithNoRelease();
         assertThat(countAfterDup(connect(startNode()))).isOne();
@@ -435,13 +446,11 @@ class MappedFaultsTest {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;
         client.publish(1, "meter", "1,1\n2,x");
-        ping(client);
+        awaitTimesGiven(1);
         setClock(8_000);
         MqttClient again = connect(other);
         again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,x");
-        while (gateway.servers.questions.get() == 0) {
-            Thread.sleep(1);
-        }
+        awaitTimesGiven(2);
         judging.complete(null);
         assertThat(again.readAck().reasonCode()).isEqualTo(MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID.byteValue());
         assertThat(gateway.saved).hasSize(1);
@@ -460,7 +469,9 @@ class MappedFaultsTest {
             throws IOException {
         publishWithNoRelease();
         connect(betweenElsewhere ? other : server);
-        gateway.servers.oneIsDown = oneIsDown;
+        if (oneIsDown) {
+            stop(other);
+        }
         assertThat(countAfterDup(connect(backHere ? server : other))).isEqualTo(2);
     }
 
@@ -474,7 +485,10 @@ class MappedFaultsTest {
     @Test
     void norDoesOneThatANodeWhichHasLeftMayHaveSeenFreed() throws IOException {
         publishWithNoRelease();
-        gateway.servers.lastDepartureMs = gateway.servers.nowMs.addAndGet(10);
+        MqttClient between = connect(other);
+        between.sendHex("62020001");
+        assertThat(between.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+        stop(other);
         assertThat(countAfterDup(connect(server))).isEqualTo(2);
     }
 
@@ -488,12 +502,17 @@ class MappedFaultsTest {
     }
 
     @Test
-    void aNodeThatWouldNotBeAskedFreesNoId() throws IOException {
+    void aNodeThatCannotReachTheSessionFreesNoId() throws IOException {
         publishWithNoRelease();
         gateway.beforeUpdate = () -> failedFuture(SuretyException.unavailable("this node belongs to no cluster yet"));
-        MqttClient again = connect(other);
-        again.sendHex("62020001");
-        assertThat(again.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.DISCONNECT);
+        try (MqttClient again = new MqttClient(other.mqttPort())) {
+            again.send(MqttMessageBuilders.connect()
+                    .protocolVersion(MqttVersion.MQTT_5)
+                    .clientId("plug")
+                    .build());
+            again.sendHex("62020001");
+            assertThat(again.read()).isNull();
+        }
     }
 
     @Test
@@ -510,13 +529,10 @@ class MappedFaultsTest {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;
         client.publish(1, "meter", "1,1");
-        ping(client);
+        awaitTimesGiven(1);
         MqttClient again = connect(other);
         again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
-        // A question is counted once it has been answered.
-        while (gateway.servers.questions.get() == 0) {
-            Thread.sleep(1);
-        }
+        awaitTimesGiven(2);
         judging.complete(null);
 
         // A PUBACK would free an id that the node goes on remembering.
@@ -526,20 +542,18 @@ class MappedFaultsTest {
     }
 
     @Test
-    void twoNodesThatAskAboutOneResendDoNotWaitForEachOther() throws IOException {
+    void twoNodesThatHaveOneResendDoNotWaitForEachOther() throws IOException {
         CompletableFuture<Void> majority = new CompletableFuture<>();
         gateway.beforeUpdate = () -> majority;
         client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
         ping(client);
+        gateway.beforeUpdate = () -> completedFuture(null);
         MqttClient again = connect(other);
         again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
-        ping(again);
-        majority.complete(null);
-
         assertSaved(again);
-        assertThat(gateway.servers.questions)
-                .as("ten a second at each, until one gives up")
-                .hasValueLessThan(50);
+
+        majority.complete(null);
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
         assertThat(gateway.saved).hasSize(1);
     }
 
@@ -580,20 +594,29 @@ class MappedFaultsTest {
     }
 
     @Test
-    void aNodeThatHasOnlyPausedIsAskedAgain() throws IOException {
+    void aSessionThatDoesNotAnswerAtOnceIsAskedAgain() throws IOException {
         publishWithNoRelease();
-        gateway.servers.unansweredQuestions = 1;
         setClock(8_000);
         MqttClient again = connect(other);
+        gateway.sessions.beforeReply = _ -> {
+            gateway.sessions.beforeReply = _ -> completedFuture(null);
+            return failedFuture(SuretyException.unavailable("no reply"));
+        };
         again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
         assertSaved(again);
         assertThat(gateway.saved).hasSize(1);
     }
 
     @Test
-    void resendsThatWaitTogetherShareAQuestion() throws IOException {
+    void resendsThatWaitTogetherShareACommit() throws IOException {
         CompletableFuture<Void> slow = new CompletableFuture<>();
-        gateway.servers.beforeAnswers = slow;
+        AtomicInteger commits = new AtomicInteger();
+        gateway.sessions.beforeCommit = steps -> {
+            if (steps.stream().anyMatch(step -> step instanceof MqttSessions.InSession(var _, MqttSessions.Bind _))) {
+                commits.incrementAndGet();
+            }
+            return slow;
+        };
         for (int packet = 1; packet <= 20; packet++) {
             client.publishAgain(packet, AT_LEAST_ONCE, "meter", packet + ",1");
         }
@@ -604,7 +627,7 @@ class MappedFaultsTest {
         for (int packet = 1; packet <= 20; packet++) {
             assertSaved(client);
         }
-        assertThat(gateway.servers.questions).hasValueLessThan(20);
+        assertThat(commits).hasValueLessThan(20);
     }
 
     @Test
@@ -626,12 +649,11 @@ class MappedFaultsTest {
     @Test
     void aResendOnTheSameConnectionNeedsNoOtherNode() throws IOException {
         publishWithNoRelease();
-        gateway.servers.oneIsDown = true;
+        stop(other);
         assertThat(countAfterDup(client)).isOne();
     }
 
     @Test
-    @ExpectedToFail("the answer freed the packet id, so a new reading whose first send was lost would look the same")
     void aMessageThatIsSentAgainAfterALostRefusalCountsOnce() throws IOException {
         client.publish(1, EXACTLY_ONCE, "meter", "1,1\n2,x".getBytes(UTF_8));
         client.readAck();
@@ -643,7 +665,6 @@ class MappedFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("a node remembers messages in 1/64 of its heap, and then forgets the oldest")
     void aMessageThatIsSentAgainAfterManyOthersCountsOnce() throws IOException {
         publishWithNoRelease();
         byte[] large = ("2,1" + "\n".repeat(250_000)).getBytes(UTF_8);
@@ -657,10 +678,9 @@ class MappedFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("only the node that gave a message its time has it, and any node may have seen its id freed")
     void aMessageThatIsSentAgainWhileANodeIsDownCountsOnce() throws IOException {
         publishWithNoRelease();
-        gateway.servers.oneIsDown = true;
+        stop(server);
         assertThat(countAfterDup(connect(other))).isOne();
     }
 }

@@ -29,6 +29,10 @@ final class Binding {
     long nonce;
 
     long number;
+
+    /** That of the last step by which that connection bound it. */
+    long sequence;
+
     long expiresAtMs;
     Answered answered = Answered.NOTHING;
 
@@ -95,6 +99,7 @@ final class Binding {
         out.putLong(digest)
                 .putLong(nonce)
                 .putVarint(number)
+                .putVarint(sequence)
                 .putSigned(expiresAtMs)
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
@@ -104,6 +109,7 @@ final class Binding {
         Binding binding = new Binding(in.getLong());
         binding.nonce = in.getLong();
         binding.number = in.getVarint();
+        binding.sequence = in.getVarint();
         binding.expiresAtMs = in.getSigned();
         binding.answered = Answered.values()[in.getCount(Answered.values().length - 1)];
         binding.received = in.getBoolean();

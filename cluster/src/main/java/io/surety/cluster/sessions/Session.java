@@ -1,6 +1,7 @@
 package io.surety.cluster.sessions;
 
 import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
@@ -11,6 +12,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -79,6 +81,11 @@ final class Session {
         usedAtMs = nowMs;
     }
 
+    /** Opens that were held up can give a connection a second turn, under which its old steps would pass for new. */
+    boolean belongsTo(Caller caller) {
+        return connection.equals(caller.connection()) && turn == caller.turn();
+    }
+
     private boolean isResumable(long nowMs) {
         return connection.expiryMs() > 0 && nowMs <= usedAtMs + (closed ? 0 : SILENCE_MS) + connection.expiryMs();
     }
@@ -122,8 +129,26 @@ final class Session {
         if (added != null) {
             binding.add(added);
         }
+        binding.sequence = sequence;
         binding.expiresAtMs = nowMs + SILENCE_MS + connection.expiryMs();
         bindings.put(packet.id(), binding);
+        bytes += binding.bytes();
+    }
+
+    /** Whether a message is still in the hands of an earlier connection, since no later one has carried it. */
+    boolean isLeftTo(Caller caller, Packet packet) {
+        Binding binding = bindings.get(packet.id());
+        return binding != null
+                && binding.isCarriedBy(caller.connection(), packet)
+                && caller.sequence() > binding.sequence;
+    }
+
+    /** For a message that {@link #isLeftTo} the caller. */
+    void renew(Caller caller, Packet packet, Stamp added) {
+        Binding binding = Objects.requireNonNull(bindings.get(packet.id()));
+        bytes -= binding.bytes();
+        binding.add(added);
+        binding.sequence = caller.sequence();
         bytes += binding.bytes();
     }
 

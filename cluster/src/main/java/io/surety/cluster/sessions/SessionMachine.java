@@ -143,14 +143,16 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             }
             session = new Session(connection, caller.turn(), ageMs);
             sessions.put(connection.client(), session);
-        } else if (!session.connection.equals(connection) && caller.turn() > session.turn) {
+        } else if (caller.turn() > session.turn) {
             // It was opened while the client had no session.
             session.passTo(connection, caller.turn(), true, ageMs);
         }
         if (!(action instanceof Close)) {
             // A client may leave without waiting for its answers, and its messages are still saved.
-            if ((session.closed && action instanceof Answer) || !session.connection.equals(connection)) {
-                return Status.SUPERSEDED;
+            if ((session.closed && action instanceof Answer) || !session.belongsTo(caller)) {
+                return action instanceof Bind bind && bind.renew()
+                        ? renewLate(session, caller, bind)
+                        : Status.SUPERSEDED;
             } else if (caller.sequence() <= session.sequence) {
                 return Status.AGAIN;
             }
@@ -197,6 +199,18 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         }
         session.bind(packet, binding, added, ageMs);
         return new Stamped(binding.stampsIn(wish.streamId()), !timeless.equals(wish.rows()));
+    }
+
+    /** Only the first attempt can tell that another reading has a row's time. A resend would take that one for its own. */
+    private Reply renewLate(Session session, Caller caller, Bind bind) {
+        Stamp added = session.isLeftTo(caller, bind.packet())
+                ? stamp(bind.wish(), bind.wish().rows())
+                : null;
+        if (added == null) {
+            return Status.SUPERSEDED;
+        }
+        session.renew(caller, bind.packet(), added);
+        return new Stamped(List.of(added), false);
     }
 
     private @Nullable Stamp stamp(Wish wish, BitSet rows) {

@@ -11,9 +11,7 @@ import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,38 +31,15 @@ final class Delivery {
     private final Visit visit;
     private final MemoryBudget.Lease lease;
     private final List<Parcel> parcels = new ArrayList<>(1);
-    private Map<Long, Long> earlierTimesMs = Map.of();
 
-    Delivery(Publisher publisher, Message message, Visit visit, MemoryBudget.Lease lease) {
+    Delivery(Publisher publisher, Visit visit, MemoryBudget.Lease lease) {
         this.publisher = publisher;
-        this.message = message;
+        this.message = visit.publication().message;
         this.visit = visit;
         this.lease = lease;
     }
 
-    /**
-     * @param earlier what is left of this same message from an earlier connection
-     * @param timesMs that an earlier connection gave it, by the stream's id, for streams that it has no parcel of
-     */
-    void start(List<Parcel> earlier, Map<Long, Long> timesMs) {
-        earlierTimesMs = timesMs;
-        parcels.addAll(earlier);
-        readWhenCurrent();
-    }
-
-    /** Those whose rows got their time from this node. They may be taken over once there is a result. */
-    List<Parcel> stamped() {
-        return parcels.stream().filter(Parcel::stamped).toList();
-    }
-
-    /** The times under which its rows may be saved, by the stream's id, for a resend to another node. */
-    Map<Long, Long> timesMs() {
-        Map<Long, Long> timesMs = new HashMap<>(earlierTimesMs);
-        parcels.forEach(parcel -> parcel.handOver(timesMs));
-        return Map.copyOf(timesMs);
-    }
-
-    private void readWhenCurrent() {
+    void readWhenCurrent() {
         publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
             if (thrown == null) {
                 readAndSend(publisher.gateway.streams());
@@ -117,10 +92,6 @@ final class Delivery {
                 ? StreamsView.UNKNOWN_CLOCK
                 : arrivalMs(destination.stream().id(), view);
         parcels.add(new Parcel(publisher, destination.stream(), rows, arrivalMs));
-        Long earlierMs = earlierTimesMs.get(destination.stream().id());
-        if (earlierMs != null && parcels.getLast().stamped()) {
-            parcels.getLast().takeOver(earlierMs);
-        }
     }
 
     /** A wall clock is read as the packet was, to tell apart messages that then waited together. */

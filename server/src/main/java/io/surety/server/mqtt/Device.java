@@ -18,8 +18,13 @@ import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.api.MqttSessions;
 import io.surety.server.access.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +41,13 @@ final class Device {
     private static final int MAX_REASON_CHARS = 300;
     private static final long LINGER_MS = 2_000;
 
+    /** More than the answers to one read. */
+    private static final int MAX_HELD_PACKETS = 4096;
+
     /** More than any packet's headers take. */
     private static final int HEADER_BYTES = 16;
 
-    /** What a client last said about its own rejection topic. */
+    /** What a client last said about its own rejection topic. Sessions store these by position. */
     enum OwnRejections {
         NOT_MENTIONED,
         SUBSCRIBED,
@@ -51,11 +59,22 @@ final class Device {
     final Devices.Name name;
     final Role role;
     final boolean version5;
+    final boolean cleanStart;
+    final long sessionExpiryMs;
 
     /** Owned by the channel's loop. */
     OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
 
+    /** Complete once its rows that need a time have their verdicts, or are given up. Changed on the loop. */
+    volatile CompletableFuture<?> stamping = CompletableFuture.completedFuture(null);
+
+    /** The same for the connection that it replaced at this node. */
+    CompletableFuture<?> earlierStamping = stamping;
+
     private volatile boolean closing;
+
+    /** What must follow the CONNACK, since a client need not wait for that. Null once it is sent. Changed on the loop. */
+    private volatile @Nullable List<MqttMessage> held = new ArrayList<>(0);
 
     private final boolean namedByUs;
     private final boolean wantsReasons;
@@ -73,6 +92,15 @@ final class Device {
         MqttProperties asked = connect.variableHeader().properties();
         wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
+        cleanStart = connect.variableHeader().isCleanSession();
+        sessionExpiryMs = version5 || cleanStart
+                ? Math.min(1000 * number(asked, MqttProperties.SESSION_EXPIRY_INTERVAL, 0), MqttSessions.MAX_EXPIRY_MS)
+                : MqttSessions.MAX_EXPIRY_MS;
+    }
+
+    /** Whether it wants neither an earlier session, nor this one to last. */
+    boolean isFleeting() {
+        return cleanStart && sessionExpiryMs == 0;
     }
 
     static boolean isVersion5(MqttConnectVariableHeader connect) {
@@ -99,30 +127,52 @@ final class Device {
                 : MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
     }
 
+    /** Starts on rows that need a time, once the connection before has told the session what it learnt of them. */
+    void stampInTurn(Runnable start, CompletableFuture<?> over) {
+        CompletableFuture<?> others = stamping;
+        stamping = others.isDone() ? over : CompletableFuture.allOf(others, over);
+        if (earlierStamping.isDone()) {
+            start.run();
+        } else {
+            var _ = earlierStamping.whenCompleteAsync((_, _) -> start.run(), channel.eventLoop());
+        }
+    }
+
     String rejectionTopic() {
         return "rejections/" + id;
     }
 
-    void welcome() {
+    void welcome(MqttSessions.@Nullable Opened session) {
         MqttProperties limits = new MqttProperties();
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MAX_UNANSWERED));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MAX_PACKET_BYTES));
-        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 0));
+        limits.add(new MqttProperties.IntegerProperty(
+                MqttProperties.SESSION_EXPIRY_INTERVAL, session == null ? 0 : (int) (sessionExpiryMs / 1000)));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER_AVAILABLE, 0));
         if (namedByUs) {
             limits.add(new MqttProperties.StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, id));
         }
+        List<MqttMessage> waiting = Objects.requireNonNull(held);
+        held = null;
         send(MqttMessageBuilders.connAck()
+                .sessionPresent(session != null && session.resumed())
                 .returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED)
                 .properties(limits)
                 .build());
+        waiting.forEach(this::send);
     }
 
-    void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal) {
+    /** Whether answers wait for the CONNACK. */
+    boolean holdsAnswers() {
+        List<MqttMessage> waiting = held;
+        return waiting != null && !waiting.isEmpty();
+    }
+
+    void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal, boolean kept) {
         MqttMessageType type = qos == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
         if (refusal != null && version5) {
-            reply(type, packetId, refusal.code().byteValue(), reason(wantsReasons ? refusal.reason() : ""));
+            reply(type, packetId, kept ? 0 : refusal.code().byteValue(), reason(wantsReasons ? refusal.reason() : ""));
         } else {
             reply(type, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
         }
@@ -194,7 +244,14 @@ final class Device {
     }
 
     void send(MqttMessage message) {
-        if (isConnected()) {
+        List<MqttMessage> waiting = held;
+        if (waiting != null && !channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(() -> send(message));
+        } else if (waiting != null && waiting.size() == MAX_HELD_PACKETS) {
+            close();
+        } else if (waiting != null) {
+            waiting.add(message);
+        } else if (isConnected()) {
             channel.writeAndFlush(message).addListener(written -> {
                 if (!written.isSuccess() && isConnected()) {
                     linger();

@@ -35,12 +35,27 @@ final class Devices {
             // What it sent at QoS 0 may still be unread, and will not come again.
             earlier.disconnectGently(
                     MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
+            device.earlierStamping = earlier.stamping;
         }
     }
 
     void remove(Device device) {
         byName.remove(device.name, device);
         watchers.remove(device);
+    }
+
+    /** In the form that a session stores. A client that has said nothing has 0. */
+    int subscriptionsOf(Device device) {
+        return 2 * device.ownRejections.ordinal() + (watchers.contains(device) ? 1 : 0);
+    }
+
+    void resume(Device device, int subscriptions) {
+        if (device.ownRejections == Device.OwnRejections.NOT_MENTIONED) {
+            device.ownRejections = Device.OwnRejections.values()[subscriptions / 2];
+        }
+        if (subscriptions % 2 == 1 && subscribe(device, EVERYONES_REJECTIONS) != MqttReasonCodes.SubAck.GRANTED_QOS_0) {
+            device.disconnect(MqttReasonCodes.Disconnect.QUOTA_EXCEEDED, "too many clients subscribe to rejections/#");
+        }
     }
 
     MqttReasonCodes.SubAck subscribe(Device device, String filter) {

@@ -28,6 +28,7 @@ import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.surety.api.MqttSessions.Opened;
 import io.surety.api.Refusals;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one client's packets. */
 final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     /** A client whose CONNECT was accepted. */
-    private record Session(Device device, Resends.Sender sender, Inbox inbox) {}
+    private record Session(Device device, ClientSession stored, Inbox inbox) {}
 
     private final MqttPort port;
     private final Packets packets;
@@ -65,6 +66,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             reject(context, Disconnect.MALFORMED_PACKET, String.valueOf(malformed.getMessage()));
         } else if (session != null) {
             serve(context, session, message, packetBytes);
+            pace(context);
         } else if (message instanceof MqttConnectMessage connect) {
             connect(context, connect);
         } else {
@@ -96,15 +98,37 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         long silenceMs = 1500L * connect.variableHeader().keepAliveTimeSeconds();
         context.pipeline()
                 .replace(IdleStateHandler.class, null, new IdleStateHandler(silenceMs, 0, 0, TimeUnit.MILLISECONDS));
-        Resends.Sender sender =
-                port.resends.connected(device.name, connect.variableHeader().isCleanSession());
-        session = new Session(
+        ClientSession stored = new ClientSession(port.publisher, device);
+        Session accepted = new Session(
                 device,
-                sender,
-                new Inbox(port, device, sender, (code, why) -> end(context, code, why), () -> pace(context)));
+                stored,
+                new Inbox(port, device, stored, (code, why) -> end(context, code, why), () -> pace(context)));
+        session = accepted;
         // Once welcomed, the client may connect again, and that connection must be the later one here too.
         port.devices.add(device);
-        device.welcome();
+        var _ = stored.begin().whenComplete((opened, thrown) -> {
+            if (thrown != null) {
+                // With no CONNACK, since some libraries never try again after one that refuses.
+                reject(context, Disconnect.SERVER_BUSY, Failures.explain(thrown));
+            } else if (device.isConnected()) {
+                welcome(accepted, opened);
+            }
+            pace(context);
+        });
+    }
+
+    private void welcome(Session accepted, @Nullable Opened opened) {
+        accepted.device.welcome(opened);
+        if (opened != null && opened.resumed()) {
+            port.devices.resume(accepted.device, opened.subscriptions());
+            noteSubscriptions(accepted);
+        }
+    }
+
+    private void noteSubscriptions(Session current) {
+        if (current.device.isConnected()) {
+            current.stored.subscribed(port.devices.subscriptionsOf(current.device));
+        }
     }
 
     private void refuse(ChannelHandlerContext context, MqttConnectReturnCode code) {
@@ -129,12 +153,15 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case MqttUnsubscribeMessage unsubscribe
             when unsubscribe.payload().topics().isEmpty() ->
                 end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
-            case MqttPublishMessage publish -> {
-                current.inbox.add(publish, packetBytes);
-                pace(context);
+            case MqttPublishMessage publish -> current.inbox.add(publish, packetBytes);
+            case MqttSubscribeMessage subscribe -> {
+                subscribe(client, subscribe);
+                noteSubscriptions(current);
             }
-            case MqttSubscribeMessage subscribe -> subscribe(client, subscribe);
-            case MqttUnsubscribeMessage unsubscribe -> unsubscribe(client, unsubscribe);
+            case MqttUnsubscribeMessage unsubscribe -> {
+                unsubscribe(client, unsubscribe);
+                noteSubscriptions(current);
+            }
             default -> {
                 switch (message.fixedHeader().messageType()) {
                     case PINGREQ -> client.send(MqttMessage.PINGRESP);
@@ -189,7 +216,12 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     /** A client with many messages unanswered, or that does not read its answers, is made to wait. */
     private void pace(ChannelHandlerContext context) {
         // Once its last answer has gone, a channel is never writable again.
-        boolean backedUp = !context.channel().isWritable() && (session == null || session.device.isConnected());
+        boolean backedUp = session == null
+                ? !context.channel().isWritable()
+                : session.device.isConnected()
+                        && (!context.channel().isWritable()
+                                || session.device.holdsAnswers()
+                                || session.inbox.owesManyCompletions());
         context.channel().config().setAutoRead(unanswered() <= Device.MAX_UNANSWERED && !backedUp);
     }
 
@@ -232,7 +264,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         ended = true;
         if (session != null) {
             port.devices.remove(session.device);
-            port.resends.closed(session.sender);
+            session.stored.close();
         }
     }
 
@@ -240,7 +272,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && unanswered() == 0) {
             end(context, Disconnect.KEEP_ALIVE_TIMEOUT, "");
-        } else if (event instanceof ChannelOutputShutdownEvent) {
+        } else if (event instanceof ChannelOutputShutdownEvent && session != null) {
+            session.stored.close();
             pace(context);
         }
     }

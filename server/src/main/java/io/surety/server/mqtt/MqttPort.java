@@ -29,16 +29,13 @@ public final class MqttPort {
     final Refusals refusals;
     final Keeping keeping;
     final Devices devices = new Devices();
-    final Resends resends;
 
     /** Refused messages are compressed on a thread of their own, {@code keeping}, so that they hold up no readings. */
     public MqttPort(
             Gateway gateway, Merger merger, ScheduledExecutorService keeping, Access access, MemoryBudget budget) {
         this.access = access;
         this.budget = budget;
-        this.resends =
-                new Resends(gateway::meetOtherServers, Runtime.getRuntime().maxMemory() / 64);
-        this.publisher = new Publisher(gateway, merger, new Stamps(resends.others::rank));
+        this.publisher = new Publisher(gateway, merger);
         this.refusals = gateway.refusals();
         this.keeping = new Keeping(gateway, keeping);
     }

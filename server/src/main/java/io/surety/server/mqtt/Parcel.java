@@ -1,5 +1,10 @@
 package io.surety.server.mqtt;
 
+import io.surety.api.MqttSessions;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Wish;
 import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -9,7 +14,6 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
-import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.MessageRows;
 import java.util.Arrays;
@@ -18,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One stream's rows of a message, on their way to their verdicts through elections and overload.
  *
- * <p>Rows with no time of their own are stamped. They keep their stamp while any attempt may have saved them. One that
+ * <p>Rows with no time of their own are stamped by their client's session. They keep their stamp while any attempt may have saved them. One that
  * is `late` is not in its second, which is closed, so no attempt can ever count, and the row gets a new stamp.
- * So does one whose stamp a message at another node has taken.
+ * So does one whose stamp a reading with its own time has taken.
  */
 final class Parcel {
     /** Before any clock's start. The cluster then says that the clock has not started, or that the row is late. */
@@ -44,18 +47,13 @@ final class Parcel {
     private BitSet needTime = new BitSet(0);
     private int[] messageRows = new int[0];
     private int rowsInMessage;
-    private boolean visited;
-
-    /** Whether rows that need a time have none that they may be sent with. */
-    private boolean awaitsStamp;
 
     /** The time to give them, if not the present one. */
     private long arrivalMs = StreamsView.UNKNOWN_CLOCK;
 
-    /** The last time that every row which needs one was given, while some may be saved under it and none is another's. */
-    private OptionalLong commonStampMs = OptionalLong.empty();
+    /** Whether the session has given them times. */
+    private boolean bound;
 
-    private boolean anyStampSettled;
     private boolean streamIsGone;
 
     /** Whether an earlier visit may have saved the rows under their present stamp. */
@@ -68,7 +66,6 @@ final class Parcel {
         this.stream = stream;
         open = rows.chunk();
         needTime = rows.needTime();
-        awaitsStamp = !needTime.isEmpty();
         this.arrivalMs = arrivalMs;
         rowsInMessage = rows.chunk().rows();
         messageRows = IntStream.range(0, rowsInMessage).toArray();
@@ -85,20 +82,8 @@ final class Parcel {
         return stream.id() == other.id();
     }
 
-    boolean stamped() {
+    private boolean stamped() {
         return !needTime.isEmpty();
-    }
-
-    /** Sets or removes the time with which another node could go on, by the stream's id. */
-    void handOver(Map<Long, Long> timesMs) {
-        timesMs.remove(stream.id());
-        commonStampMs.ifPresent(timeMs -> timesMs.put(stream.id(), timeMs));
-    }
-
-    /** Goes on with the time that another node gave the rows, under which it may have saved them. */
-    void takeOver(long timeMs) {
-        setTime(timeless(), timeMs);
-        visited = true;
     }
 
     boolean streamIsGone() {
@@ -110,60 +95,47 @@ final class Parcel {
         return refusal;
     }
 
-    /** About how much memory it holds. */
-    long bytes() {
-        return (open == null ? 0 : Merger.bytesHeldBy(open)) + 64L * rowsInMessage;
-    }
-
-    /** Returns how long it is until the time that it gave, or -1 if none is free. */
-    private long stamp() {
-        ReadingBatch readings = Objects.requireNonNull(open).readings();
-        int[] timeless = timeless();
-        long nowMs = publisher.gateway.streams().clockMs(stream.id());
-        long timeMs = arrivalMs == StreamsView.UNKNOWN_CLOCK ? nowMs : arrivalMs;
-        nowMs = Math.max(nowMs, timeMs);
-        long leadMs = 0;
-        if (timeMs == StreamsView.UNKNOWN_CLOCK) {
-            timeMs = NO_TIME_MS;
-        } else if (stream.definition().wallClock()) {
-            long[] keys = Arrays.stream(timeless)
-                    .mapToLong(reading -> hashOfKey(readings, reading))
-                    .toArray();
-            OptionalLong free = publisher.stamps.take(keys, timeMs, nowMs);
-            if (free.isEmpty()) {
-                return -1;
-            }
-            timeMs = free.getAsLong();
-            leadMs = Math.max(0, timeMs - nowMs);
-        }
-        setTime(timeless, timeMs);
-        return leadMs;
-    }
-
     /** The open readings that need a time. */
     private int[] timeless() {
-        Chunk chunk = Objects.requireNonNull(open);
-        return IntStream.range(0, chunk.readings().size())
-                .filter(reading -> needTime.get(messageRows[chunk.rowOfReading()[reading]]))
+        return IntStream.range(0, Objects.requireNonNull(open).readings().size())
+                .filter(reading -> needTime.get(messageRowOf(reading)))
                 .toArray();
     }
 
-    private void setTime(int[] timeless, long timeMs) {
-        ReadingBatch readings = Objects.requireNonNull(open).readings();
-        for (int reading : timeless) {
-            readings.longs(readings.schema().timeColumn())[reading] = timeMs;
-        }
-        commonStampMs = anyStampSettled ? commonStampMs : OptionalLong.of(timeMs);
-        awaitsStamp = false;
-        arrivalMs = StreamsView.UNKNOWN_CLOCK;
+    private int messageRowOf(int reading) {
+        return messageRows[Objects.requireNonNull(open).rowOfReading()[reading]];
     }
 
-    private long hashOfKey(ReadingBatch readings, int reading) {
+    private void setTime(BitSet rows, long timeMs) {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        for (int reading : timeless()) {
+            if (rows.get(messageRowOf(reading))) {
+                readings.longs(readings.schema().timeColumn())[reading] = timeMs;
+            }
+        }
+    }
+
+    /** Under a manual clock there is only the one time to give. */
+    private Wish wish(long timeMs) {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        int[] timeless = timeless();
+        BitSet rows = new BitSet(0);
+        Arrays.stream(timeless).map(this::messageRowOf).forEach(rows::set);
+        List<Integer> keys = stream.definition().wallClock()
+                ? Arrays.stream(timeless)
+                        .mapToObj(reading -> hashOfKey(readings, reading))
+                        .toList()
+                : List.of();
+        return new Wish(stream.id(), rows, keys, timeMs);
+    }
+
+    /** The same at every node. A collision only costs a few milliseconds. */
+    private int hashOfKey(ReadingBatch readings, int reading) {
         long hash = stream.id();
         for (Object value : keyAndSequence(readings, reading)) {
             hash = hash * 0x9E37_79B9_7F4A_7C15L + value.hashCode();
         }
-        return hash;
+        return Long.hashCode(hash);
     }
 
     private static List<Object> keyAndSequence(ReadingBatch readings, int reading) {
@@ -172,16 +144,14 @@ final class Parcel {
                 reading, IntStream.range(0, schema.columns().size()).filter(schema::identifies));
     }
 
-    /** Completes on the visit's loop, and fails if the outcome is unknown. A later visit may then call it again. */
+    /** Completes on the visit's loop, and fails if the outcome is unknown. */
     CompletableFuture<Void> deliver(Visit visit) {
         if (open == null) {
             return CompletableFuture.completedFuture(null);
         }
-        leftInDoubt = visited && !awaitsStamp;
-        visited = true;
         Attempts attempts = new Attempts(visit);
-        if (awaitsStamp) {
-            attempts.stampAndSend();
+        if (stamped() && timeless().length > 0) {
+            visit.device().stampInTurn(attempts::stampAndSend, attempts.over);
         } else {
             attempts.send();
         }
@@ -247,6 +217,7 @@ final class Parcel {
 
         private void settle(Chunk chunk, Verdicts verdicts) {
             BitSet missed = new BitSet(0);
+            BitSet refused = new BitSet(0);
             // Under a manual clock there is no other time to give.
             BitSet takenByOthers = !attemptAtLarge
                             && !leftInDoubt
@@ -260,12 +231,14 @@ final class Parcel {
                         missed.set(row);
                     } else {
                         settled.add(messageRows[row], run.verdict(), run.detail());
+                        refused.set(row, run.verdict() != Verdict.DUPLICATE);
                     }
                 }
             }
-            anyStampSettled |= missed.cardinality() < timeless().length;
-            if (!anyStampSettled || !takenByOthers.isEmpty()) {
-                commonStampMs = OptionalLong.empty();
+            if (bound) {
+                visit.publication().savedByStamp |= Arrays.stream(timeless())
+                        .map(reading -> chunk.rowOfReading()[reading])
+                        .anyMatch(row -> !missed.get(row) && !refused.get(row));
             }
             if (missed.isEmpty()) {
                 Verdicts all = settled.build(rowsInMessage);
@@ -286,8 +259,7 @@ final class Parcel {
                     List.of());
             attemptAtLarge = false;
             leftInDoubt = false;
-            awaitsStamp = true;
-            retry(0, this::stampAgain, tooSlow());
+            retry(0, this::stampAndSend, tooSlow());
         }
 
         private boolean missedItsSecond(Verdicts.Run run) {
@@ -330,15 +302,45 @@ final class Parcel {
         }
 
         void stampAndSend() {
-            long leadMs = stamp();
-            if (leadMs < 0) {
-                retry(
-                        Visit.RETRY_MS,
-                        this::stampAgain,
-                        new SuretyException(
-                                ErrorCode.OVERLOADED, "a key with time: arrival takes one message a millisecond"));
-            } else if (leadMs > 0) {
-                retry(leadMs, this::send, tooSlow());
+            long timeMs = arrivalMs == StreamsView.UNKNOWN_CLOCK ? clockMs() : arrivalMs;
+            if (timeMs == StreamsView.UNKNOWN_CLOCK) {
+                setTime(needTime, NO_TIME_MS);
+                send();
+                return;
+            }
+            var _ = visit.session()
+                    .bind(visit.publication(), wish(timeMs), bound)
+                    .whenComplete((reply, thrown) -> {
+                        SuretyException failure =
+                                thrown == null ? ClientSession.failureOf(reply) : Failures.explainIngest(thrown);
+                        if (reply instanceof Stamped times) {
+                            sendWith(times);
+                        } else if (failure == null) {
+                            visit.publication().savedByStamp = true;
+                            finish(null);
+                        } else if (Status.SUPERSEDED.equals(reply)) {
+                            giveUp(failure);
+                        } else {
+                            retry(Visit.RETRY_MS, this::stampAgain, failure);
+                        }
+                    });
+        }
+
+        private long clockMs() {
+            return publisher.gateway.streams().clockMs(stream.id());
+        }
+
+        /** A time that is ahead of the clock is waited for, since it could be `future`. */
+        private void sendWith(Stamped times) {
+            times.stamps().forEach(stamp -> setTime(stamp.rows(), stamp.timeMs()));
+            bound = true;
+            leftInDoubt = times.inherited();
+            arrivalMs = StreamsView.UNKNOWN_CLOCK;
+            long nowMs = clockMs();
+            long latestMs =
+                    times.stamps().stream().mapToLong(Stamp::timeMs).max().orElseThrow();
+            if (nowMs != StreamsView.UNKNOWN_CLOCK && latestMs > nowMs) {
+                retry(Math.min(latestMs - nowMs, MqttSessions.MAX_LEAD_MS), this::send, tooSlow());
             } else {
                 send();
             }

@@ -13,12 +13,12 @@ import java.util.concurrent.CompletableFuture;
 final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
-    final Stamps stamps;
+    final SessionGroups sessions;
     private final Merger merger;
     private volatile Topics topics;
 
-    Publisher(Gateway gateway, Merger merger, Stamps stamps) {
-        this.stamps = stamps;
+    Publisher(Gateway gateway, Merger merger) {
+        this.sessions = new SessionGroups(gateway.sessions());
         this.gateway = gateway;
         this.merger = merger;
         this.currentStreams = new CurrentStreams(gateway);
@@ -32,6 +32,10 @@ final class Publisher {
             topics = known;
         }
         return known;
+    }
+
+    boolean anyMappingStamps() {
+        return topicsOf(gateway.streams()).anyStamps;
     }
 
     /** @param lastCheck runs once the route is known, and throws if the rows must not leave */

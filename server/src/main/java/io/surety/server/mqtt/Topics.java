@@ -90,6 +90,10 @@ final class Topics {
     }
 
     final long version;
+
+    /** Whether any mapping has `time: arrival`. */
+    final boolean anyStamps;
+
     private final Gateway gateway;
     private final Map<String, Mapped> streams = new LinkedHashMap<>();
     /** Asking for each message would load the node's main loop. */
@@ -99,6 +103,9 @@ final class Topics {
         this.gateway = gateway;
         version = view.version();
         view.streams().forEach(stream -> streams.put(stream.name(), new Mapped(stream)));
+        anyStamps = streams.values().stream()
+                .flatMap(stream -> stream.mappings.stream())
+                .anyMatch(MappedMessages::arrivalTime);
     }
 
     /** The stream that a topic names, whether or not that exists, or else an empty string. */
@@ -124,12 +131,6 @@ final class Topics {
                 .map(stream -> stream.destination(levels, null))
                 .filter(destination -> !destination.mappings.isEmpty())
                 .toList();
-    }
-
-    boolean mayStamp(String topic) {
-        return destinationsOf(topic).stream()
-                .flatMap(destination -> destination.mappings.stream())
-                .anyMatch(MappedMessages::arrivalTime);
     }
 
     /**

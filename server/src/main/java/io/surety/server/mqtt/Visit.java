@@ -7,12 +7,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A message's stay at this node, from its packet to its answer. All its steps run on its connection's loop.
- *
- * @param acknowledged whether the device waits for an answer, and sends the message again if it gets none
  */
-record Visit(Device device, Arrival arrival, boolean acknowledged) {
+record Visit(Device device, ClientSession session, Publication publication, Arrival arrival) {
     static final long RETRY_MS = 100;
-    private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
+    static final Duration PATIENCE = Duration.ofSeconds(10);
 
     Executor loop() {
         return device.channel.eventLoop();
@@ -20,16 +18,12 @@ record Visit(Device device, Arrival arrival, boolean acknowledged) {
 
     /** Whether the device may be sending the message to another node. */
     boolean abandoned() {
-        return acknowledged && !device.isConnected();
-    }
-
-    boolean halfOver() {
-        return arrival.waitedNs() >= PATIENCE_NS / 2;
+        return publication.packetId != 0 && !device.isConnected();
     }
 
     /** Returns false, and does nothing, if the message has waited too long. */
     boolean retry(long delayMs, Runnable step) {
-        if (arrival.waitedNs() >= PATIENCE_NS) {
+        if (arrival.waitedNs() >= PATIENCE.toNanos()) {
             return false;
         }
         var _ = device.channel.eventLoop().schedule(step, delayMs, TimeUnit.MILLISECONDS);

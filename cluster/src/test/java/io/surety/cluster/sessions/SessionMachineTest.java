@@ -1,0 +1,221 @@
+package io.surety.cluster.sessions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Close;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.TakeTime;
+import io.surety.api.MqttSessions.Wish;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The machine is replaced by a copy from its snapshot after every step. */
+class SessionMachineTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private SessionMachine machine = new SessionMachine(1, 3);
+    private final List<Step> history = new ArrayList<>();
+    private long nowMs = 900_000;
+    private long maxBytes = 1 << 20;
+    private long connections;
+
+    private final class Link {
+        final Connection connection;
+        final Opened opened;
+        long sequence;
+        long number;
+        Packet last = new Packet(0, 0, 0, false);
+
+        Link(long client, long expiryMs) {
+            connection = new Connection(client, ++connections, expiryMs);
+            opened = (Opened) take(new Open(connection, true));
+        }
+
+        Reply act(Action action) {
+            return take(new InSession(new Caller(connection, opened.turn(), ++sequence), action));
+        }
+
+        Reply publish(int packetId, boolean repeated) {
+            last = new Packet(packetId, ++number, 42, repeated);
+            return act(new Bind(last, wish(0b11, nowMs), false));
+        }
+    }
+
+    private static Wish wish(long rows, long wantedMs) {
+        return new Wish(7, BitSet.valueOf(new long[] {rows}), List.of(5), wantedMs);
+    }
+
+    private Reply take(Step step) {
+        history.add(step);
+        Reply reply = machine.apply(0, SessionMachine.command(nowMs, maxBytes, List.of(step)))
+                .getFirst();
+        SessionMachine copy = new SessionMachine(1, 3);
+        copy.restore(machine.snapshot().join());
+        assertThat(copy.bytes()).isEqualTo(machine.bytes());
+        machine = copy;
+        return reply;
+    }
+
+    private void idle(long forMs) {
+        for (long untilMs = nowMs + forMs; nowMs < untilMs; ) {
+            nowMs += SessionMachine.SWEEP_PERIOD_MS;
+            machine.apply(0, SessionMachine.command(nowMs, maxBytes, List.of()));
+        }
+    }
+
+    private static List<Long> times(Reply reply) {
+        return ((Stamped) reply).stamps().stream().map(Stamp::timeMs).toList();
+    }
+
+    /** Equal pulses with one packet id. Any step's reply may be lost, and any earlier step may be committed again. */
+    @Test
+    void eachMessageAtQos2GetsExactlyOneTimeOfItsOwn() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            machine = new SessionMachine(1, 3);
+            history.clear();
+            Set<Long> allTimes = new HashSet<>();
+            Link link = new Link(1, HOUR_MS);
+            for (int pulse = 1; pulse <= 10; pulse++) {
+                for (int stage = 0; stage < 3; ) {
+                    nowMs += random.nextInt(3);
+                    while (random.nextInt(3) == 0) {
+                        take(history.get(Math.max(0, history.size() - 1 - random.nextInt(12))));
+                    }
+                    Reply reply = switch (stage) {
+                        case 0 -> link.publish(1, random.nextBoolean());
+                        case 1 -> link.act(new Answer(link.last, true, true));
+                        default -> link.act(new Release(1, link.number));
+                    };
+                    if (reply instanceof Stamped) {
+                        allTimes.addAll(times(reply));
+                    }
+                    if (!Status.SUPERSEDED.equals(reply) && random.nextInt(3) > 0) {
+                        stage++;
+                        continue;
+                    } else if (random.nextBoolean()) {
+                        link.act(new Close(link.number - (stage == 0 ? 1 : 0)));
+                    }
+                    link = new Link(1, HOUR_MS);
+                    assertThat(link.opened.resumed()).isTrue();
+                    stage = stage == 2 ? 2 : 0;
+                }
+                assertThat(allTimes).as("seed %d", seed).hasSize(pulse);
+            }
+        }
+    }
+
+    @Test
+    void aResendFindsEachRowsLastTime() {
+        Link first = new Link(1, HOUR_MS);
+        assertThat(times(first.publish(1, false))).containsExactly(900_001L);
+        nowMs += 9_000;
+        first.act(new Bind(first.last, wish(0b10, nowMs), true));
+        assertThat(new Link(1, HOUR_MS).publish(1, true))
+                .isEqualTo(new Stamped(
+                        List.of(
+                                new Stamp(7, wish(0b01, 0).rows(), 900_001),
+                                new Stamp(7, wish(0b10, 0).rows(), 909_001)),
+                        true));
+    }
+
+    @Test
+    void aMessageThatItsResendOvertookIsNotSavedHoweverOldItsConnection() {
+        Link first = new Link(1, 0);
+        idle(HOUR_MS);
+        Link second = new Link(1, 0);
+        assertThat(second.publish(1, true)).isInstanceOf(Stamped.class);
+        second.act(new Release(1, 1));
+        assertThat(first.publish(1, false)).isEqualTo(Status.SUPERSEDED);
+    }
+
+    @Test
+    void anAnswerThatComesAfterTheNextConnectionFreesNoId() {
+        Link first = new Link(1, 0);
+        List<Long> given = times(first.publish(1, false));
+        Link second = new Link(1, 0);
+        assertThat(first.act(new Answer(first.last, false, true))).isEqualTo(Status.SUPERSEDED);
+        assertThat(times(second.publish(1, true))).isEqualTo(given);
+    }
+
+    @Test
+    void aResendAtQos1WaitsToHearWhetherThePubackWasSent() {
+        Link first = new Link(1, 0);
+        for (int packetId = 1; packetId <= 2; packetId++) {
+            first.publish(packetId, false);
+            first.act(new Answer(first.last, false, true));
+        }
+        Link second = new Link(1, 0);
+        assertThat(second.publish(1, true)).isEqualTo(Status.AGAIN);
+        first.act(new Close(1));
+        assertThat(times(second.publish(1, true))).containsExactly(900_007L);
+        assertThat(second.publish(2, true)).isEqualTo(Status.SETTLED);
+    }
+
+    @Test
+    void withNoWordItIsNew() {
+        Link first = new Link(1, HOUR_MS);
+        first.publish(1, false);
+        first.act(new Answer(first.last, false, true));
+        Link second = new Link(1, HOUR_MS);
+        nowMs += 6_000;
+        assertThat(times(second.publish(1, true))).containsExactly(906_001L);
+    }
+
+    @Test
+    void aMessageThatWaitedKeepsItsPlaceBeforeALaterOne() {
+        assertThat(times(take(new TakeTime(wish(1, nowMs))))).containsExactly(900_001L);
+        assertThat(times(take(new TakeTime(wish(1, nowMs - 300))))).containsExactly(899_701L);
+    }
+
+    @Test
+    void aSessionExpiresWithTimeThatPassedAndNotWithAJumpOfTheClock() {
+        Link first = new Link(1, HOUR_MS);
+        first.publish(1, false);
+        first.act(new Close(0));
+        nowMs += 1000 * HOUR_MS;
+        idle(HOUR_MS / 2);
+        Link second = new Link(1, HOUR_MS);
+        assertThat(second.opened.packetIds()).containsExactly(1);
+        assertThat(second.opened.resumed()).isTrue();
+        idle(2 * HOUR_MS);
+        assertThat(machine.bytes()).isZero();
+        assertThat(new Link(1, HOUR_MS).opened.resumed()).isFalse();
+    }
+
+    @Test
+    void aFullGroupForgetsNothingAndNoClientFillsItAlone() {
+        maxBytes = 20_000;
+        Link greedy = new Link(0, HOUR_MS);
+        List<Long> given = times(greedy.publish(1, false));
+        for (int packetId = 2; packetId < 100; packetId++) {
+            greedy.publish(packetId, false);
+        }
+        assertThat(new Link(1, HOUR_MS).publish(1, false)).isInstanceOf(Stamped.class);
+        for (int client = 2; client < 100; client++) {
+            new Link(client, HOUR_MS).publish(1, false);
+        }
+        assertThat(new Link(100, HOUR_MS).publish(1, false)).isEqualTo(Status.FULL);
+        assertThat(machine.bytes()).isLessThan(maxBytes);
+        assertThat(times(new Link(0, HOUR_MS).publish(1, true))).isEqualTo(given);
+    }
+}

@@ -1,0 +1,248 @@
+package io.surety.server.mqtt;
+
+import io.netty.channel.EventLoop;
+import io.surety.api.MqttSessions;
+import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Close;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.TakeTime;
+import io.surety.api.MqttSessions.Touch;
+import io.surety.api.MqttSessions.Wish;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's dealings with its client's replicated session. A message that needs no time takes no step there.
+ * Used on the connection's loop, where its futures complete too.
+ */
+final class ClientSession {
+    private static final Duration OPEN_PATIENCE = Duration.ofSeconds(5);
+    private static final long FLEETING_PATIENCE_MS = 1_000;
+
+    private final Publisher publisher;
+    private final Device device;
+    private final EventLoop loop;
+    private final Connection connection;
+
+    /** The ids that may stand for a message in the session, each with its number on this connection, or 0. */
+    private final Map<Integer, Long> numbersById = new HashMap<>();
+
+    /** Complete once the session is open, or is not to be for now, and all that waited for that has gone on in order. */
+    private CompletableFuture<?> ready = CompletableFuture.completedFuture(null);
+
+    private @Nullable Opened opened;
+    private @Nullable Future<?> touching;
+    private long sequence;
+    private long answeredThrough;
+    private int subscriptions;
+    private boolean closed;
+
+    ClientSession(Publisher publisher, Device device) {
+        this.publisher = publisher;
+        this.device = device;
+        loop = device.channel.eventLoop();
+        connection =
+                new Connection(device.name.digest(), ThreadLocalRandom.current().nextLong(), device.sessionExpiryMs);
+    }
+
+    /**
+     * Completes when the client may be welcomed, with null if it has no session for now. It fails if that is unknown: told
+     * wrongly that there is none, a client drops its messages or sends them as new.
+     */
+    CompletableFuture<@Nullable Opened> begin() {
+        if (device.isFleeting() && !publisher.anyMappingStamps()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        ready = insist(OPEN_PATIENCE, this::openIfUsed);
+        CompletableFuture<@Nullable Opened> begun = ready.thenApply(_ -> opened);
+        if (!device.isFleeting()) {
+            return begun;
+        }
+        // It may never need a time, so it does not depend on the sessions.
+        CompletableFuture<@Nullable Opened> soon = begun.exceptionally(_ -> null);
+        var _ = loop.schedule(() -> soon.complete(null), FLEETING_PATIENCE_MS, TimeUnit.MILLISECONDS);
+        return soon;
+    }
+
+    /** Sessions stay in use once their mappings have gone, or they would miss releases, and a mapping may come back. */
+    private CompletableFuture<Reply> openIfUsed() {
+        CompletableFuture<Void> current = new CompletableFuture<>();
+        publisher.currentStreams.check(thrown -> {
+            var _ = thrown == null ? current.complete(null) : current.completeExceptionally(thrown);
+        });
+        return current.thenComposeAsync(
+                        _ -> publisher.anyMappingStamps()
+                                ? CompletableFuture.completedFuture(true)
+                                : publisher.sessions.exist(),
+                        loop)
+                // A node that was paused finds connections that their clients gave up. They must not shut out later
+                // ones.
+                .thenComposeAsync(used -> used && device.isConnected() ? open(!device.cleanStart) : done(), loop);
+    }
+
+    private CompletableFuture<Reply> open(boolean mayResume) {
+        return take(new Open(connection, mayResume)).thenApply(reply -> {
+            if (reply instanceof Opened session) {
+                opened = session;
+                session.packetIds().forEach(id -> numbersById.putIfAbsent(id, 0L));
+                if (connection.expiryMs() > 0 && !closed) {
+                    long periodMs = MqttSessions.TOUCH_PERIOD_MS;
+                    touching = loop.scheduleWithFixedDelay(
+                            this::touch, subscriptions == 0 ? periodMs : 0, periodMs, TimeUnit.MILLISECONDS);
+                }
+            }
+            return reply;
+        });
+    }
+
+    /** Notes what a connection that resumes the session is to be subscribed to. */
+    void subscribed(int flags) {
+        boolean changed = flags != subscriptions;
+        subscriptions = flags;
+        if (changed && touching != null) {
+            touch();
+        }
+    }
+
+    private void touch() {
+        var _ = insist(Visit.PATIENCE, () -> act(new Touch(subscriptions)));
+    }
+
+    /** Makes one attempt. */
+    CompletableFuture<Reply> bind(Publication publication, Wish wish, boolean renew) {
+        if (publication.packetId == 0) {
+            return take(new TakeTime(wish));
+        }
+        numbersById.merge(publication.packetId, publication.number, Math::max);
+        Bind bind = new Bind(publication.enter(), wish, renew);
+        if (opened == null && ready.isDone()) {
+            ready = open(false);
+        }
+        return whenReady(() -> act(bind));
+    }
+
+    /** Completes once the answer may be sent. */
+    CompletableFuture<Reply> prepareAnswer(Publication publication, boolean releaseFollows, boolean success) {
+        Packet packet = publication.entered();
+        return packet == null || closed
+                ? done()
+                : insist(Visit.PATIENCE, () -> act(new Answer(packet, releaseFollows, success)));
+    }
+
+    void answered(Publication publication, boolean releaseFollows) {
+        answeredThrough = Math.max(answeredThrough, publication.number);
+        if (!releaseFollows && !numbersById.isEmpty()) {
+            var _ = release(publication.packetId);
+        }
+    }
+
+    /** Completes once the id stands for no message that has been answered. */
+    CompletableFuture<Reply> release(int packetId) {
+        Release release = new Release(packetId, answeredThrough);
+        return whenReady(() -> !numbersById.containsKey(packetId)
+                ? done()
+                : insist(Visit.PATIENCE, () -> act(release)).thenApply(reply -> {
+                    numbersById.computeIfPresent(
+                            packetId, (_, number) -> number > release.throughNumber() ? number : null);
+                    return reply;
+                }));
+    }
+
+    /** Called once no more answers can be sent. */
+    void close() {
+        if (!closed && opened != null && (connection.expiryMs() > 0 || !numbersById.isEmpty())) {
+            var _ = insist(Visit.PATIENCE, () -> act(new Close(answeredThrough)));
+        }
+        closed = true;
+        if (touching != null) {
+            touching.cancel(false);
+        }
+    }
+
+    /** Why a step was not taken, if it was not. */
+    static @Nullable SuretyException failureOf(Reply reply) {
+        return switch (reply) {
+            case Status.SUPERSEDED -> SuretyException.unavailable("a client with this id has made a newer connection");
+            case Status.AGAIN -> SuretyException.unavailable("the client's session is busy with an earlier attempt");
+            case Status.FULL ->
+                new SuretyException(
+                        ErrorCode.OVERLOADED, "the MQTT sessions have no room for another message with time: arrival");
+            case Status.NO_TIME_FREE ->
+                new SuretyException(
+                        ErrorCode.OVERLOADED,
+                        "a key with time: arrival has more messages than there are milliseconds for it");
+            default -> null;
+        };
+    }
+
+    private CompletableFuture<Reply> whenReady(Supplier<CompletableFuture<Reply>> next) {
+        if (ready.isDone()) {
+            return next.get();
+        }
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        ready = ready.whenComplete((_, _) -> turn.complete(null));
+        return turn.thenCompose(_ -> next.get());
+    }
+
+    private CompletableFuture<Reply> act(Action action) {
+        return opened == null
+                ? CompletableFuture.failedFuture(
+                        SuretyException.unavailable("the client's session could not be opened"))
+                : take(new InSession(new Caller(connection, opened.turn(), ++sequence), action));
+    }
+
+    private CompletableFuture<Reply> take(Step step) {
+        return publisher.sessions.take(connection.client(), step, loop);
+    }
+
+    private CompletableFuture<Reply> insist(Duration patience, Supplier<CompletableFuture<Reply>> attempt) {
+        CompletableFuture<Reply> result = new CompletableFuture<>();
+        repeat(attempt, System.nanoTime() + patience.toNanos(), result);
+        return result;
+    }
+
+    private void repeat(Supplier<CompletableFuture<Reply>> attempt, long deadlineNs, CompletableFuture<Reply> result) {
+        var _ = attempt.get()
+                .whenCompleteAsync(
+                        (reply, thrown) -> {
+                            SuretyException failure =
+                                    thrown == null ? failureOf(reply) : Failures.explainIngest(thrown);
+                            if (failure == null) {
+                                result.complete(reply);
+                            } else if (Status.SUPERSEDED.equals(reply) || System.nanoTime() - deadlineNs >= 0) {
+                                result.completeExceptionally(failure);
+                            } else {
+                                var _ = loop.schedule(
+                                        () -> repeat(attempt, deadlineNs, result),
+                                        Visit.RETRY_MS,
+                                        TimeUnit.MILLISECONDS);
+                            }
+                        },
+                        loop);
+    }
+
+    static CompletableFuture<Reply> done() {
+        return CompletableFuture.completedFuture(Status.DONE);
+    }
+}

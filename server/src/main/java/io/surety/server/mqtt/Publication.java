@@ -1,0 +1,48 @@
+package io.surety.server.mqtt;
+
+import io.surety.api.MqttSessions.Packet;
+import org.jspecify.annotations.Nullable;
+
+/** One PUBLISH, and what its client's session has to do with it. Used on the connection's loop. */
+final class Publication {
+    final Message message;
+
+    /** 0 at QoS 0. */
+    final int packetId;
+
+    /** Its place among the messages of its connection, from 1. */
+    final long number;
+
+    /** Its DUP flag. */
+    final boolean repeated;
+
+    /** Whether a row of it is saved under a time that it was given. */
+    boolean savedByStamp;
+
+    private @Nullable Packet packet;
+
+    Publication(Message message, int packetId, long number, boolean repeated) {
+        this.message = message;
+        this.packetId = packetId;
+        this.number = number;
+        this.repeated = repeated;
+    }
+
+    boolean repeats(Publication earlier) {
+        return repeated && packetId == earlier.packetId && message.digest() == earlier.message.digest();
+    }
+
+    /** As it is to be known to the session. */
+    Packet enter() {
+        if (packet == null) {
+            packet = new Packet(packetId, number, message.digest(), repeated);
+        }
+        return packet;
+    }
+
+    /** Null if it has never needed the session. */
+    @Nullable
+    Packet entered() {
+        return packet;
+    }
+}

@@ -1,0 +1,128 @@
+package io.surety.server.mqtt;
+
+import io.surety.api.MqttSessions;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.TakeTime;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Takes a node's steps to the groups of sessions. Each group gets one batch at a time, so steps keep their order, and
+ * those that come meanwhile share a commit. Thread-safe.
+ */
+final class SessionGroups {
+    /** Of steps and their keys together. */
+    private static final int MAX_BATCH = 4096;
+
+    /** For each group. Most belong to a message in hand, but the last steps of connections that have closed do not. */
+    private static final int MAX_WAITING = 1 << 16;
+
+    private record Waiting(Step step, Executor loop, CompletableFuture<Reply> reply) {}
+
+    private final MqttSessions cluster;
+    private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
+    private CompletableFuture<Integer> groups = CompletableFuture.completedFuture(0);
+
+    SessionGroups(MqttSessions cluster) {
+        this.cluster = cluster;
+    }
+
+    CompletableFuture<Boolean> exist() {
+        return cluster.groups(false).thenApply(count -> count > 0);
+    }
+
+    /** Completes on the loop. */
+    CompletableFuture<Reply> take(long client, Step step, Executor loop) {
+        Waiting added = new Waiting(step, loop, new CompletableFuture<>());
+        CompletableFuture<Reply> onLoop = added.reply.whenCompleteAsync((_, _) -> {}, loop);
+        var _ = placed().whenComplete((count, thrown) -> {
+            if (thrown == null) {
+                lines.computeIfAbsent(Math.floorMod(client, count), Line::new).add(added);
+            } else {
+                added.reply.completeExceptionally(thrown);
+            }
+        });
+        return onLoop;
+    }
+
+    private synchronized CompletableFuture<Integer> placed() {
+        if (groups.isDone() && (groups.isCompletedExceptionally() || groups.resultNow() == 0)) {
+            groups = Failures.attempt(() -> cluster.groups(true));
+        }
+        return groups;
+    }
+
+    private static int keysIn(Step step) {
+        return switch (step) {
+            case TakeTime take -> take.wish().keys().size();
+            case InSession(Caller _, Bind bind) -> bind.wish().keys().size();
+            default -> 0;
+        };
+    }
+
+    private final class Line {
+        private final int group;
+        private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+        private boolean sending;
+
+        Line(int group) {
+            this.group = group;
+        }
+
+        synchronized void add(Waiting added) {
+            if (waiting.size() == MAX_WAITING) {
+                added.reply.completeExceptionally(
+                        new SuretyException(ErrorCode.OVERLOADED, "too many messages wait for their sessions"));
+                return;
+            }
+            waiting.add(added);
+            if (!sending) {
+                sending = true;
+                // After the other messages of the same read.
+                added.loop.execute(this::sendNext);
+            }
+        }
+
+        private void sendNext() {
+            List<Waiting> batch = takeBatch();
+            if (batch.isEmpty()) {
+                return;
+            }
+            var _ = Failures.attempt(() -> cluster.take(
+                            group, batch.stream().map(Waiting::step).toList()))
+                    .whenCompleteAsync(
+                            (replies, thrown) -> {
+                                for (int index = 0; index < batch.size(); index++) {
+                                    if (thrown == null) {
+                                        batch.get(index).reply.complete(replies.get(index));
+                                    } else {
+                                        batch.get(index).reply.completeExceptionally(thrown);
+                                    }
+                                }
+                                sendNext();
+                            },
+                            batch.getFirst().loop);
+        }
+
+        private synchronized List<Waiting> takeBatch() {
+            List<Waiting> batch = new ArrayList<>();
+            for (int size = 0; size < MAX_BATCH && !waiting.isEmpty(); size += 1 + keysIn(batch.getLast().step)) {
+                batch.add(waiting.remove());
+            }
+            sending = !batch.isEmpty();
+            return batch;
+        }
+    }
+}

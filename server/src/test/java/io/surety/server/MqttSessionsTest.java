@@ -1,0 +1,247 @@
+package io.surety.server;
+
+import static io.netty.handler.codec.mqtt.MqttQoS.AT_LEAST_ONCE;
+import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.api.MqttSessions;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.access.Access;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Clients whose sessions outlast their connections. Each connection is to a new node. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MqttSessionsTest {
+    private final FakeGateway gateway = new FakeGateway();
+    private final FakeSessions sessions = gateway.sessions;
+    private final List<AutoCloseable> open = new ArrayList<>();
+    private MqttVersion version = MqttVersion.MQTT_5;
+    private MqttClient client;
+
+    @BeforeEach
+    void map() {
+        gateway.mappings = ManifestCompiler.compile("""
+                streams:
+                  readings:
+                    columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
+                    time: ts
+                    key: [home]
+                    lateness: 5s
+                    mqtt: [{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}]
+                """, new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .mqtt();
+        gateway.horizonMs = 17_000;
+    }
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable each : open.reversed()) {
+            each.close();
+        }
+    }
+
+    /** Says whether the session is present. */
+    private boolean connect(boolean cleanStart) throws IOException {
+        sendConnect(cleanStart);
+        return ((MqttConnAckMessage) client.read()).variableHeader().isSessionPresent();
+    }
+
+    private void sendConnect(boolean cleanStart) throws IOException {
+        Server node = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+        client = new MqttClient(node.mqttPort());
+        open.addAll(List.of(node, client));
+        MqttProperties asked = new MqttProperties();
+        asked.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, cleanStart ? 0 : 3600));
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(version)
+                .clientId("plug")
+                .cleanSession(cleanStart)
+                .properties(asked)
+                .build());
+    }
+
+    private void publish(int packetId, String topic, String payload) throws IOException {
+        client.publish(packetId, EXACTLY_ONCE, topic, payload.getBytes(UTF_8));
+    }
+
+    private void expect(MqttMessageType type) throws IOException {
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(type);
+    }
+
+    private void release() throws IOException {
+        client.sendHex("62020001");
+        expect(MqttMessageType.PUBCOMP);
+    }
+
+    private void expectNoAnswerYet() throws IOException {
+        client.send(MqttMessage.PINGREQ);
+        expect(MqttMessageType.PINGRESP);
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aResendWithNoDupFlagCountsOnceAfterAnyNumberOfConnections(MqttVersion spoken) throws IOException {
+        version = spoken;
+        assertThat(connect(false)).isFalse();
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(connect(false)).isTrue();
+        assertThat(connect(false)).isTrue();
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.batches)
+                .as("its partition may have forgotten it by now")
+                .hasValue(1);
+
+        assertThat(connect(false)).isTrue();
+        release();
+        assertThat(connect(false)).isTrue();
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void aCleanStartEndsTheSession() throws IOException {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(connect(true)).isFalse();
+        // It is answered only once the session has been opened.
+        client.sendHex("62020009");
+        expect(MqttMessageType.PUBCOMP);
+        assertThat(connect(false)).isFalse();
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void anIdIsFreedOnlyOnceTheSessionHasLetGo() throws IOException {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        CompletableFuture<Void> slow = new CompletableFuture<>();
+        sessions.beforeCommit = _ -> slow;
+        client.sendHex("62020001");
+        expectNoAnswerYet();
+        slow.complete(null);
+        expect(MqttMessageType.PUBCOMP);
+    }
+
+    @Test
+    void aPubackThatWasPreparedAndNeverSentFreesNoId() throws Exception {
+        connect(true);
+        sessions.beforeReply = steps -> steps.getFirst() instanceof InSession(var _, MqttSessions.Answer _)
+                ? CompletableFuture.runAsync(this::hangUp)
+                : completedFuture(null);
+        client.publish(1, "meter", "1,1");
+        await(() -> sessions.taken.stream().anyMatch(step -> step instanceof InSession(var _, MqttSessions.Close _)));
+        sessions.beforeReply = _ -> completedFuture(null);
+        connect(true);
+        client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    private void hangUp() {
+        try {
+            client.send(MqttMessage.DISCONNECT);
+            assertThat(client.read()).isNull();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Test
+    void aPartlyRefusedMessageIsKeptAndAWhollyRefusedOneIsTold() throws IOException {
+        connect(false);
+        publish(1, "meter", "1,1\n2,x");
+        assertThat(client.readAck().reasonCode()).isZero();
+        assertThat(gateway.kept.read(0, Long.MAX_VALUE).join()).hasSize(1);
+        publish(2, "meter", "2,x");
+        assertThat(client.readAck().reasonCode()).isEqualTo(MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID.byteValue());
+    }
+
+    @Test
+    void aResumedSessionIsStillSubscribed() throws Exception {
+        connect(false);
+        assertThat(client.subscribe("rejections/plug")).isZero();
+        await(() -> sessions.taken.stream().anyMatch(step -> step instanceof InSession(var _, MqttSessions.Touch _)));
+        assertThat(connect(false)).isTrue();
+        publish(1, "meter", "2,x");
+        expect(MqttMessageType.PUBLISH);
+    }
+
+    @Test
+    void aFullStorePushesBackOnlyOnMessagesThatNeedIt() throws Exception {
+        sessions.maxBytes = 0;
+        connect(false);
+        publish(1, "timed", "7,2,1");
+        expect(MqttMessageType.PUBREC);
+        publish(2, "meter", "1,1");
+        await(() -> sessions.replies.contains(MqttSessions.Status.FULL));
+        assertThat(gateway.saved).hasSize(1);
+        sessions.maxBytes = 1 << 20;
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void aReadingWithItsOwnTimeTakesNoStep() throws IOException {
+        connect(false);
+        publish(1, "timed", "7,1,1");
+        expect(MqttMessageType.PUBREC);
+        release();
+        assertThat(sessions.taken).singleElement().isInstanceOf(MqttSessions.Open.class);
+    }
+
+    @Test
+    void aClusterWithNoSuchMappingHasNoSessions() throws IOException {
+        gateway.mappings = gateway.mappings.subList(0, 1);
+        connect(false);
+        publish(1, "timed", "7,1,1");
+        expect(MqttMessageType.PUBREC);
+        release();
+        assertThat(connect(false)).isFalse();
+        assertThat(sessions.groups(false)).isCompletedWithValue(0);
+    }
+
+    @Test
+    void aCleanClientIsServedWhileTheSessionsAreDownAndGetsItsConnackFirst() throws IOException {
+        sessions.beforeCommit = _ -> new CompletableFuture<>();
+        sendConnect(true);
+        client.publish(1, "timed", "7,1,1");
+        expect(MqttMessageType.CONNACK);
+        expect(MqttMessageType.PUBACK);
+    }
+}

@@ -1,0 +1,102 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.FileSizes;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Stamp;
+import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.Wish;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The times that MQTT sessions have given outlive their nodes. */
+class SessionGroupsTest {
+    private static final FileSizes SNAPSHOT_OFTEN = new FileSizes(256 << 10, 1 << 10, FileSizes.DEFAULT.feeds());
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, SNAPSHOT_OFTEN);
+    private final int groups =
+            cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
+    private final List<Stamp> given = new ArrayList<>();
+    private long connections;
+
+    private Reply take(int node, int client, Step step) {
+        return cluster.simulation()
+                .await(cluster.gateway(node).sessions().take(client % groups, List.of(step)))
+                .getFirst();
+    }
+
+    /** Every earlier client sends its message again, and some new ones send their first. All have one key. */
+    private void publishThrough(int node) {
+        assertThat(cluster.simulation().await(cluster.gateway(node).sessions().groups(true)))
+                .isEqualTo(groups);
+        int earlier = given.size();
+        for (int client = 0; client < earlier + 3 * groups; client++) {
+            Connection connection = new Connection(client, ++connections, 3_600_000);
+            Opened opened = (Opened) take(node, client, new Open(connection, true));
+            Bind bind = new Bind(
+                    new Packet(1, 1, 42, true), new Wish(7, BitSet.valueOf(new long[] {1}), List.of(5), 0), false);
+            Stamped times = (Stamped) take(node, client, new InSession(new Caller(connection, opened.turn(), 1), bind));
+            assertThat(opened.resumed()).isEqualTo(client < earlier);
+            if (client < earlier) {
+                assertThat(times.stamps()).containsExactly(given.get(client));
+            } else {
+                given.addAll(times.stamps());
+            }
+        }
+        assertThat(given).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void theyOutliveEachNodeAndItsDisk() {
+        publishThrough(0);
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+            cluster.simulation().runFor(3_000);
+            publishThrough((node + 1) % cluster.size());
+            cluster.machine(node).disk().wipe();
+            cluster.restart(node);
+            cluster.awaitServing();
+            publishThrough(node);
+        }
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+        }
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.restart(node);
+        }
+        cluster.awaitServing();
+        publishThrough(0);
+        cluster.simulation().requireNoHalt();
+    }
+
+    @Test
+    void theyMoveOffEveryNodeThatIsDrained() {
+        publishThrough(0);
+        for (int old = 0; old < 3; old++) {
+            cluster.addNode();
+            cluster.awaitServing();
+            cluster.simulation().await(cluster.gateway(3).drainNode(cluster.id(old), true));
+            while (!cluster.status(3).nodes().get(old).state().equals("drained")) {
+                assertThat(cluster.simulation().elapsedMs()).isLessThan(300_000);
+                cluster.simulation().runFor(1_000);
+            }
+            publishThrough(old);
+        }
+        cluster.machine(0).kill();
+        cluster.machine(1).kill();
+        cluster.simulation().runFor(3_000);
+        publishThrough(5);
+        cluster.simulation().requireNoHalt();
+    }
+}
