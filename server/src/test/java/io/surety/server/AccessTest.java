@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AccessTest {
+    private static final String RSA_SUITE = "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256";
     private static final String HOST = "127.0.0.1";
 
     private final FakeGateway gateway = new FakeGateway();
@@ -248,6 +250,23 @@ class AccessTest {
                     .contains("serving");
             assertThatThrownBy(new ClusterApi(url, as(Role.READ))::status).hasMessageContaining("is not trusted");
         }
+    }
+
+    /** The kind of key that a client with these suites is shown. */
+    private String keyShownTo(int port, String... suites) throws IOException {
+        try (SSLSocket socket = (SSLSocket)
+                as(Role.INGEST).tls().orElseThrow().getSocketFactory().createSocket(HOST, port)) {
+            socket.setEnabledCipherSuites(suites);
+            socket.startHandshake();
+            return socket.getSession().getPeerCertificates()[0].getPublicKey().getAlgorithm();
+        }
+    }
+
+    @Test
+    void onlyAClientThatNeedsRsaIsShownIt() throws IOException {
+        assertThat(keyShownTo(server.mqttPort(), RSA_SUITE)).isEqualTo("RSA");
+        assertThat(keyShownTo(server.mqttPort(), RSA_SUITE, "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256"))
+                .isEqualTo("EC");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.interfaces.RSAKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
@@ -68,17 +69,21 @@ final class Authority {
     }
 
     /** An identity with which the node with these host names both serves and calls its peers. */
-    static Identity issue(Identity authority, List<String> hosts) throws IOException, GeneralSecurityException {
+    static Identity issue(Identity authority, List<String> hosts, KeyPair keys)
+            throws IOException, GeneralSecurityException {
         if (!(parse(authority.certificate) instanceof X509CertificateHolder issuer)
                 || !(parse(authority.key) instanceof PrivateKeyInfo key)) {
             throw new IOException("the authority's certificate or key is not in PEM form");
         }
-        KeyPair keys = newKeys();
         GeneralName[] names = hosts.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder draft = draft(issuer.getSubject(), new X500Name("CN=Surety node"), keys, NODE_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(
+                        Extension.keyUsage,
+                        true,
+                        new KeyUsage(KeyUsage.digitalSignature
+                                | (keys.getPublic() instanceof RSAKey ? KeyUsage.keyEncipherment : 0)))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .addExtension(
@@ -102,7 +107,14 @@ final class Authority {
         return new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
-    private static KeyPair newKeys() throws GeneralSecurityException {
+    /** Some devices take no other size. */
+    static KeyPair newRsaKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+        generator.initialize(2048);
+        return generator.generateKeyPair();
+    }
+
+    static KeyPair newKeys() throws GeneralSecurityException {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();

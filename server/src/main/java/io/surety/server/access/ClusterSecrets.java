@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,15 +50,21 @@ public record ClusterSecrets(Path directory) {
             if (!Files.exists(authorityFile())) {
                 create();
             }
-            if (!Files.exists(node.resolve(NodeSecrets.CERTIFICATE))) {
-                issue(Stream.concat(Stream.of(host), shared.stream()).toList(), node);
+            List<String> hosts = Stream.concat(Stream.of(host), shared.stream()).toList();
+            if (!Files.exists(NodeSecrets.certificate(node, NodeSecrets.NODE))) {
+                issue(hosts, node, NodeSecrets.NODE, Authority.newKeys());
             }
             for (String name : shared) {
-                if (!Authority.names(Files.readString(node.resolve(NodeSecrets.CERTIFICATE)), name)) {
+                if (!Authority.names(Files.readString(NodeSecrets.certificate(node, NodeSecrets.NODE)), name)) {
                     throw new IOException("the certificate in " + node + " was made without the name " + name
                             + ": delete that directory, run this again, and give the node its new copy. Or take the name out of "
                             + directory.resolve(SHARED_NAMES));
                 }
+            }
+            String rsa = NodeSecrets.NODE + NodeSecrets.RSA;
+            // A node works without it, so a directory whose authority's key is kept elsewhere is left as it is.
+            if (!Files.exists(NodeSecrets.certificate(node, rsa)) && Files.exists(directory.resolve(AUTHORITY_KEY))) {
+                issue(hosts, node, rsa, Authority.newRsaKeys());
             }
             return node;
         } catch (GeneralSecurityException e) {
@@ -103,15 +110,16 @@ public record ClusterSecrets(Path directory) {
         writePair(Authority.create(), directory.resolve(AUTHORITY_KEY), authorityFile());
     }
 
-    private void issue(List<String> hosts, Path node) throws IOException, GeneralSecurityException {
+    private void issue(List<String> hosts, Path node, String name, KeyPair keys)
+            throws IOException, GeneralSecurityException {
         Authority.Identity authority = new Authority.Identity(
                 Files.readString(authorityFile()), Files.readString(directory.resolve(AUTHORITY_KEY)));
         write(node.resolve(NodeSecrets.AUTHORITY), authority.certificate);
         write(node.resolve(NodeSecrets.TOKEN_HASHES), Files.readString(directory.resolve(NodeSecrets.TOKEN_HASHES)));
         writePair(
-                Authority.issue(authority, hosts),
-                node.resolve(NodeSecrets.KEY),
-                node.resolve(NodeSecrets.CERTIFICATE));
+                Authority.issue(authority, hosts, keys),
+                NodeSecrets.key(node, name),
+                NodeSecrets.certificate(node, name));
     }
 
     /** The certificate waits under another name while its key is written, so an earlier run's key still has it. */

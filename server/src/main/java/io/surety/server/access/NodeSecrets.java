@@ -9,26 +9,41 @@ import java.nio.file.attribute.PosixFilePermission;
 /** What one node reads from its directory of secrets. */
 public record NodeSecrets(PeerTls peers, Access clients) {
     static final String AUTHORITY = "ca.pem";
-    static final String CERTIFICATE = "node.pem";
-    static final String KEY = "node.key";
     static final String TOKEN_HASHES = "tokens.sha256";
-    /** For clients only. Peers keep the cluster's authority, since anyone whom it certifies can pose as a node. */
-    private static final String OWN_CERTIFICATE = "server.pem";
 
-    private static final String OWN_KEY = "server.key";
+    /** Certificates and their keys are named NAME.pem and NAME.key. */
+    static final String NODE = "node";
+
+    /** Ends the name of a second certificate, for clients that know only RSA. */
+    static final String RSA = "-rsa";
+
+    /** For clients only. Peers keep the cluster's authority, since anyone whom it certifies can pose as a node. */
+    private static final String OWN = "server";
 
     public static NodeSecrets read(Path directory) throws IOException {
-        boolean own = Files.exists(directory.resolve(OWN_CERTIFICATE)) || Files.exists(directory.resolve(OWN_KEY));
+        String shown = Files.exists(certificate(directory, OWN)) || Files.exists(key(directory, OWN)) ? OWN : NODE;
+        boolean withRsa = Files.exists(certificate(directory, shown + RSA));
         return new NodeSecrets(
                 PeerTls.read(
-                        directory.resolve(AUTHORITY),
-                        directory.resolve(CERTIFICATE),
-                        ownersOnly(directory.resolve(KEY))),
+                        directory.resolve(AUTHORITY), certificate(directory, NODE), ownersOnly(key(directory, NODE))),
                 Access.read(
-                        directory.resolve(own ? OWN_CERTIFICATE : CERTIFICATE),
-                        ownersOnly(directory.resolve(own ? OWN_KEY : KEY)),
-                        own,
+                        new ClientTls(
+                                pair(directory, shown),
+                                withRsa ? pair(directory, shown + RSA) : null,
+                                new FailedHandshakes()),
                         directory.resolve(TOKEN_HASHES)));
+    }
+
+    static Path certificate(Path directory, String name) {
+        return directory.resolve(name + ".pem");
+    }
+
+    static Path key(Path directory, String name) {
+        return directory.resolve(name + ".key");
+    }
+
+    private static ClientTls.Pair pair(Path directory, String name) throws IOException {
+        return new ClientTls.Pair(certificate(directory, name), ownersOnly(key(directory, name)), name.startsWith(OWN));
     }
 
     private static Path ownersOnly(Path key) throws IOException {
