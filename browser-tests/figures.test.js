@@ -76,6 +76,17 @@ test("a small bound is rounded up, though the node writes it with an exponent", 
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("a result that lacks what a restore gave up says so", async () => {
+  await page.route(/\/v1\/tasks\/fleet\//, async (route) => {
+    const results = await (await route.fetch()).text();
+    await route.fulfill({ body: results.replaceAll('"quality":{', `"quality":{"gap":[${START},${START + 3}],`) });
+  });
+  await page.goto(`${cluster.url}/#task=fleet`);
+  await see("#top", "a restore gave up the readings from 14 Nov 2023, 23:13:20 to 14 Nov 2023, 23:13:23");
+  await see("#history figcaption", "most (exact, with a gap)");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a timestamp in a row is a time, in the reader's zone", async () => {
   await page.goto(`${cluster.url}/#task=homes`);
   await see("#top", "3 of 3 rows");

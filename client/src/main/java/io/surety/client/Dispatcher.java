@@ -1,18 +1,19 @@
 package io.surety.client;
 
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream's batches moving and its route fresh. Owned by the client's loop. */
@@ -32,7 +33,7 @@ final class Dispatcher {
     /** Those with work to do. A sender that keeps to a range of keys uses few of a large stream's lanes. */
     private final Set<Lane> active = new LinkedHashSet<>();
 
-    private List<Integer> routed = List.of();
+    private Map<Integer, HashRange> routed = Map.of();
     private long refreshedNs;
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
@@ -104,20 +105,22 @@ final class Dispatcher {
     }
 
     private void follow(StreamRoute route) {
-        // Partitions never merge, so this is the route of a node that is behind.
-        if (route.partitionCount() < routed.size()) {
+        // Partitions never merge, so its node is behind, or the cluster has gone back. Either route gets a row to its
+        // partition, but turning back while sends wait would let a later one overtake them.
+        if (route.partitionCount() < routed.size()
+                && options.batchesInFlight() == 1
+                && !lanes.values().stream().allMatch(Lane::drained)) {
             return;
         }
-        List<Integer> numbers =
-                route.partitions().stream().map(StreamRoute.Target::number).toList();
-        if (!numbers.equals(routed)) {
-            routed = numbers;
+        Map<Integer, HashRange> ranges = route.partitions().stream()
+                .collect(Collectors.toMap(StreamRoute.Target::number, StreamRoute.Target::keys));
+        if (!ranges.equals(routed)) {
+            routed = ranges;
             outbox.reroute(route);
         }
-        Set<Integer> current = new HashSet<>(numbers);
         lanes.entrySet()
-                .removeIf(lane ->
-                        !current.contains(lane.getKey()) && lane.getValue().drained());
+                .removeIf(lane -> !lane.getValue().keys().equals(ranges.get(lane.getKey()))
+                        && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
             if (!lanes.containsKey(target.number())) {
                 Lane lane = new Lane(streamId, target, outbox, horizon, nodes, options);

@@ -163,6 +163,10 @@ final class Lane {
         }
     }
 
+    HashRange keys() {
+        return keys;
+    }
+
     /** Whether it has nothing in flight and nothing queued. */
     boolean drained() {
         return flights.isEmpty() && !outbox.hasUnsent(partition);

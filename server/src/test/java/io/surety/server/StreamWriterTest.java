@@ -29,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -345,6 +346,24 @@ class StreamWriterTest {
         assertThat(List.of(earlier, later, last))
                 .map(answer -> answer.join().of(0))
                 .containsExactly(Verdict.SAVED, Verdict.CONFLICT, Verdict.CONFLICT);
+    }
+
+    /** Its three partitions refuse each other's keys. Before, their numbers stood for other keys. */
+    @Test
+    void itFollowsAClusterThatHasGoneBack() throws Exception {
+        cluster = new FakeCluster(64 << 20);
+        String leader = cluster.addresses().getFirst();
+        List<StreamRoute.Target> before = IntStream.range(0, 6)
+                .mapToObj(part -> new StreamRoute.Target(part, HashRange.ALL.part(part, 6), leader))
+                .toList();
+        cluster.gateways.forEach(gateway -> gateway.targets = before);
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+
+        announce(null);
+
+        assertThat(IntStream.range(0, 20).mapToObj(home -> writer.sendRow(Instant.EPOCH, home, 1)))
+                .map(answer -> answer.join().of(0))
+                .containsOnly(Verdict.SAVED);
     }
 
     /** Returns once the writer has asked for its route so often that it will have had this one. */

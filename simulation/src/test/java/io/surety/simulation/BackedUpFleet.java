@@ -14,6 +14,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import io.surety.storage.SegmentLimits;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ final class BackedUpFleet {
     String retain = "1h";
     List<Long> homes = LongStream.range(0, HOMES).boxed().toList();
     boolean sending;
+
+    /** The node that readings are sent to, or -1 for any. */
+    int contact = -1;
 
     private final Set<Sent> acknowledged = new HashSet<>();
     private Set<Sent> promised = Set.of();
@@ -179,6 +183,15 @@ final class BackedUpFleet {
                         row -> row.get(0).asLong(), row -> row.get(1).asLong()));
     }
 
+    /** From now on it sends by a route that the cluster never had. */
+    void routeAsIfThereWere(int partitions) {
+        route = StreamRoute.even(
+                route.id(),
+                route.schema(),
+                Collections.nCopies(partitions, route.nodes().getFirst()),
+                route.nodes());
+    }
+
     List<Long> homesOf(int partition, int count) {
         HashRange keys = route.partitions().get(partition).keys();
         return LongStream.range(0, 1_000)
@@ -188,7 +201,7 @@ final class BackedUpFleet {
                 .toList();
     }
 
-    /** Through any node, once. */
+    /** It sends once, whatever comes of that. */
     CompletableFuture<Void> send(long slide, List<Long> senders) {
         ReadingBatch batch = new ReadingBatch(route.schema(), senders.size());
         for (long home : senders) {
@@ -197,7 +210,7 @@ final class BackedUpFleet {
             batch.longs(1)[row] = home;
             batch.longs(2)[row] = new Sent(slide, home).load();
         }
-        Gateway node = cluster.gateway(simulation.random().nextInt(cluster.size()));
+        Gateway node = cluster.gateway(contact < 0 ? simulation.random().nextInt(cluster.size()) : contact);
         return CompletableFuture.allOf(route.split(batch).stream()
                 .map(part -> node.ingest(
                                 route.id(), part.partition(), part.readings().encode())

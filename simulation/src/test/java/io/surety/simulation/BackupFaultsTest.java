@@ -1,10 +1,14 @@
 package io.surety.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.surety.platform.sim.SimulatedMachine;
+import io.surety.platform.sim.Simulation;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -68,6 +72,48 @@ class BackupFaultsTest {
         fleet.run(15);
 
         fleet.check(fleet.first(), fleet.now() - 4);
+    }
+
+    /** One partition borrows all the time, and is the later to take its snapshot. */
+    @Test
+    void loansDuringTheCutDoNotRaiseMaxRate() {
+        BackedUpFleet fleet = new BackedUpFleet(1, 6);
+        Simulation simulation = fleet.simulation;
+        fleet.homes = List.of();
+        fleet.start(", partitions: 2, max_rate: 20, ahead: 5m");
+        SimulatedCluster old = fleet.cluster;
+        int borrower = 1;
+        long first = fleet.now() + 20;
+        long last = first + 19;
+        fleet.contact = old.indexOf(old.status(0)
+                .streams()
+                .getFirst()
+                .partitions()
+                .get(borrower)
+                .replicas()
+                .getFirst());
+        BackupMachine operator = new BackupMachine(simulation);
+        // The node that takes the cut must find another way to the borrower's leader.
+        operator.firstNode = 1;
+        simulation
+                .network()
+                .cut(old.machine(1).address(), old.machine(fleet.contact).address());
+        LongStream.rangeClosed(first, last)
+                .forEach(slide -> simulation.schedule(30 * (slide - first), () -> {
+                    var _ = fleet.send(slide, fleet.homesOf(borrower, 18));
+                }));
+        operator.backUp(old);
+        IntStream.range(0, old.size()).forEach(node -> old.machine(node).kill());
+        fleet.moveTo(operator.restore(3));
+        fleet.contact = 0;
+        for (long slide = first; slide <= last; slide++) {
+            simulation.await(fleet.send(slide, fleet.homesOf(1 - borrower, 10)));
+        }
+        fleet.run((int) (last + 4 - fleet.now()));
+
+        assertThat(fleet.results("each", first, last))
+                .allMatch(result -> result.get("rows").size() <= 20);
+        assertThat(operator.notices).anyMatch(notice -> notice.contains("shared out its max_rate"));
     }
 
     private static void restart(SimulatedCluster cluster, int node, boolean empty) {

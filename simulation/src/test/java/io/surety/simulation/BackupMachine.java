@@ -28,6 +28,7 @@ final class BackupMachine {
     Consumer<String> beforeStep = _ -> {};
 
     long stepDelayMs = 1;
+    int firstNode;
 
     /** The files that a restore reads with one bit wrong. */
     Predicate<String> damage = _ -> false;
@@ -119,6 +120,7 @@ final class BackupMachine {
 
     private List<StepCaller> callers(SimulatedCluster cluster) {
         return IntStream.range(0, cluster.size())
+                .map(turn -> (firstNode + turn) % cluster.size())
                 .<StepCaller>mapToObj(node -> (step, request) -> {
                     CompletableFuture<byte[]> reply = new CompletableFuture<>();
                     simulation.schedule(stepDelayMs, () -> {

@@ -285,6 +285,14 @@ class BackupTest {
         assertThat(nodes.machine(0).disk().paths()).noneMatch(path -> path.contains("feeds/"));
     }
 
+    @Test
+    @ExpectedToFail("a partition refuses rows that are not its own")
+    void aWriterWhoseRouteIsFromAHistoryThatWasGivenUpLosesNothing() {
+        fleet.start(", partitions: 4");
+        fleet.routeAsIfThereWere(6);
+        goOnAndCheck();
+    }
+
     private void backUp() {
         fleet.promise();
         operator.backUp(fleet.cluster);
