@@ -54,8 +54,12 @@ public interface Gateway {
         return ticket().thenCompose(ticket -> deleteStream(name, ticket));
     }
 
-    /** Starts or advances a manual clock. Completes once every partition would judge by it. */
-    CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket);
+    /** Starts, advances or seals a manual clock. Completes once every partition would judge by it. */
+    CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket);
+
+    default CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
+        return moveClock(stream, ClockMove.to(nowMs), ticket).thenAccept(_ -> {});
+    }
 
     default CompletableFuture<Void> advanceClock(String stream, long nowMs) {
         return ticket().thenCompose(ticket -> advanceClock(stream, nowMs, ticket));

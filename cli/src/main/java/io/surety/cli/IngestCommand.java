@@ -21,7 +21,6 @@ import io.surety.server.text.TextReader;
 import io.surety.server.text.TextSeries;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,9 +41,10 @@ final class IngestCommand implements Callable<Integer> {
     private static final int SOME_REFUSED = 3;
     private static final long SORT_MEMORY_BYTES = 64 << 20;
     private static final int CHUNK_ROWS = 1 << 15;
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
     // One batch at a time for each partition, so that the earlier line always wins an identity.
     private static final ClientOptions IN_ORDER =
-            ClientOptions.DEFAULTS.withBatchesInFlight(1).withGiveUpAfter(Duration.ofMinutes(1));
+            ClientOptions.DEFAULTS.withBatchesInFlight(1).withGiveUpAfter(PATIENCE);
 
     @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
     String stream = "";
@@ -97,16 +97,15 @@ final class IngestCommand implements Callable<Integer> {
         try (SuretyClient client =
                 SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
-            Destination destination = Destination.of(client, writer, api, stream);
+            Destination destination = Destination.of(writer, api.withPatience(PATIENCE), stream);
             checkClock(status);
-            Long clockMs = replay ? manualClockMs(status) : null;
             Report report = new Report(
                     writer.schema(),
                     sources.stream().map(Source::name).toList(),
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report;
                     Load load = replay
-                            ? new Replay(writer.schema(), clockMs, destination, report, replaySettings(status, writer))
+                            ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
                 readAll(
                         sources,
@@ -210,7 +209,10 @@ final class IngestCommand implements Callable<Integer> {
     }
 
     private void checkClock(ClusterStatus status) {
-        if (!replay
+        if (replay && !streamIn(status).clock().equals("manual")) {
+            throw new IllegalArgumentException(
+                    "--replay needs a stream with 'clock: manual', and " + stream + " has a wall clock");
+        } else if (!replay
                 && status.streams().stream()
                         .anyMatch(each ->
                                 each.name().equals(stream) && each.clock().equals("manual") && each.now() == null)) {
@@ -225,15 +227,5 @@ final class IngestCommand implements Callable<Integer> {
                 .findFirst()
                 .orElseThrow(
                         () -> SuretyException.unavailable("this node does not know the clock of " + stream + " yet"));
-    }
-
-    private @Nullable Long manualClockMs(ClusterStatus status) {
-        ClusterStatus.StreamStatus found = streamIn(status);
-        if (!found.clock().equals("manual")) {
-            throw new IllegalArgumentException(
-                    "--replay needs a stream with 'clock: manual', and " + stream + " has a wall clock");
-        }
-        BigDecimal now = found.now();
-        return now == null ? null : now.movePointRight(3).longValue();
     }
 }

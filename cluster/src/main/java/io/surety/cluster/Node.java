@@ -1,6 +1,8 @@
 package io.surety.cluster;
 
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
@@ -115,8 +117,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
-        return done(serve(requests -> requests.advanceClock(stream, nowMs, ticket)));
+    public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
+        return serve(requests -> requests.moveClock(stream, move, ticket));
     }
 
     @Override

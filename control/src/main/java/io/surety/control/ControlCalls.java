@@ -1,6 +1,7 @@
 package io.surety.control;
 
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ControlState;
@@ -39,8 +40,8 @@ public final class ControlCalls {
     /** What a manifest did, and the version that holds it. */
     public record Outcome(Applied applied, long version) {}
 
-    /** A manual clock's new time. */
-    public record SetClock(String stream, long nowMs, Request request) {}
+    /** A call of a manual clock. */
+    public record SetClock(String stream, ClockMove move, Request request) {}
 
     /** Whether a node is to give up all that it holds. */
     public record Drain(String node, boolean drain, Request request) {}

@@ -193,7 +193,7 @@ public final class ControlReplica {
         office.serve(
                 ControlCalls.SET_CLOCK,
                 order -> controller()
-                        .edit(draft -> UserEdits.advanceClock(draft, order.stream(), order.nowMs(), order.request())));
+                        .edit(draft -> UserEdits.moveClock(draft, order.stream(), order.move(), order.request())));
         office.serve(
                 ControlCalls.FENCED,
                 fenced -> controller()

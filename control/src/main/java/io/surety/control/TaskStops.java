@@ -23,7 +23,7 @@ final class TaskStops {
         ClusterMap map = draft.map();
         Map<Long, Long> waiting = new HashMap<>();
         for (StreamEntry stream : map.startedStreams()) {
-            long due = stream.timetable().dueThrough(draft.clockMs(stream));
+            long due = draft.dueThrough(stream);
             for (TaskEntry task : map.tasksOf(stream.id())) {
                 long decided = machine.decidedThrough(FeedId.results(task.id()));
                 if (task.resultAfter(decided) <= due) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
@@ -343,8 +345,9 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
-        return note("clock " + stream + " " + nowMs, ticket);
+    public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
+        return note("clock " + stream + " " + move.nowMs(), ticket)
+                .thenApply(_ -> new ClockState(null, move.seal(), List.of()));
     }
 
     private CompletableFuture<Void> note(String call, Ticket ticket) {

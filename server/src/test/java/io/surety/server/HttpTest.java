@@ -154,6 +154,16 @@ class HttpTest {
     }
 
     @Test
+    void aSealClosesOnlyWholeSeconds() throws IOException {
+        String clock = "POST /v1/streams/readings/clock";
+        assertThat(call(clock, "{\"seal\": 1800000000.9}")).contains("\"closed\":1800000000");
+        for (String bad : List.of(
+                "{\"seal\": 1800000000000}", "{\"seal\": \"1\"}", "{\"seal\": 1, \"close\": 1}", "{\"load\": 1}")) {
+            assertThat(call(clock, bad)).contains(" 400 ");
+        }
+    }
+
+    @Test
     void theEarlierRowWinsAcrossBatches() throws IOException {
         AtomicInteger calls = new AtomicInteger();
         gateway.beforeIngest = () -> new CompletableFuture<Void>()

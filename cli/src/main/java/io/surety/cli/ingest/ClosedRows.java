@@ -48,7 +48,7 @@ final class ClosedRows {
                 unnoted.add(batch, row);
             } else {
                 noted.set(row);
-                verdicts.add(found++, verdict, detailOf(verdict));
+                verdicts.add(found++, verdict, verdict.refused() ? CONFLICT : "");
             }
         }
         report.add(batch.select(noted::get), verdicts.build(noted.cardinality()));
@@ -83,22 +83,6 @@ final class ClosedRows {
         }
         report.addSkipped(skips);
         report.add(batch.select(row -> !skipped.get(row)), rest.build(batch.size() - skips));
-    }
-
-    /** For rows that were taken to be open. Their seconds had closed all the same if the lateness has been raised since. */
-    Verdicts withNoted(Batch batch, Verdicts verdicts) throws IOException {
-        Verdicts.Builder known = new Verdicts.Builder();
-        for (Verdicts.Run run : verdicts.runs()) {
-            for (int row = run.first(); row <= run.last(); row++) {
-                Verdict noted = run.forgotten() ? earlier.find(batch, row) : null;
-                known.add(row, noted == null ? run.verdict() : noted, noted == null ? run.detail() : detailOf(noted));
-            }
-        }
-        return known.build(batch.size());
-    }
-
-    private static String detailOf(Verdict noted) {
-        return noted.refused() ? CONFLICT : "";
     }
 
     private IllegalStateException unknown(Batch batch, int row) {

@@ -1,13 +1,16 @@
 package io.surety.cli.ingest;
 
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
-import io.surety.client.SuretyClient;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
 import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The stream that a load fills. */
 public interface Destination {
@@ -16,15 +19,12 @@ public interface Destination {
     /** Waits until everything sent so far has its verdict. */
     void flush();
 
-    void advanceClock(long nowMs) throws InterruptedException;
+    ClockState moveClock(ClockMove move) throws InterruptedException;
 
-    /** Moves the manual clock until each task can make a result that holds this time. Returns the time that this takes. */
-    long closeWindows(long timeMs) throws InterruptedException;
+    /** Seals as far as each task needs to make a result that holds this time. */
+    void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException;
 
-    /** The lateness that the stream is declared with by now. */
-    long latenessMs();
-
-    static Destination of(SuretyClient client, StreamWriter writer, ClusterApi api, String stream) {
+    static Destination of(StreamWriter writer, ClusterApi api, String stream) {
         return new Destination() {
             @Override
             public CompletableFuture<Verdicts> send(ReadingBatch batch) {
@@ -37,25 +37,29 @@ public interface Destination {
             }
 
             @Override
-            public void advanceClock(long nowMs) throws InterruptedException {
-                api.advanceClock(stream, nowMs);
-            }
-
-            @Override
-            public long latenessMs() {
-                try (StreamWriter fresh = client.writer(stream)) {
-                    return fresh.schema().latenessMs();
+            public ClockState moveClock(ClockMove move) throws InterruptedException {
+                ObjectNode body = Json.MAPPER.createObjectNode();
+                if (move.nowMs() != null) {
+                    body.put("now", BigDecimal.valueOf(move.nowMs(), 3));
                 }
+                if (move.seal() != null) {
+                    body.put("seal", move.seal());
+                }
+                return call(body, move.load());
             }
 
             @Override
-            public long closeWindows(long timeMs) throws InterruptedException {
-                String reply = api.post(
-                        "/v1/streams/" + stream + "/clock",
-                        "application/json",
-                        "{\"close\": " + BigDecimal.valueOf(timeMs, 3) + "}");
-                return Json.MAPPER.readTree(reply).get("window_end").asLong() * 1000
-                        + writer.schema().latenessMs();
+            public void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException {
+                var _ = call(Json.MAPPER.createObjectNode().put("close", BigDecimal.valueOf(timeMs, 3)), load);
+            }
+
+            private ClockState call(ObjectNode body, ClockMove.@Nullable Progress load) throws InterruptedException {
+                if (load != null) {
+                    body.set("load", Json.MAPPER.valueToTree(load));
+                }
+                return Json.MAPPER.readValue(
+                        api.post("/v1/streams/" + stream + "/clock", "application/json", body.toString()),
+                        ClockState.class);
             }
         };
     }

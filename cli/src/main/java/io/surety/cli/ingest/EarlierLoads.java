@@ -1,9 +1,5 @@
 package io.surety.cli.ingest;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import io.surety.cli.ingest.LoadNotes.Head;
 import io.surety.cli.ingest.LoadNotes.Period;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -12,21 +8,18 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link LoadNotes} of one stream on this machine. Rows are looked up in order of time, so it holds few. */
 final class EarlierLoads {
     /** A noted batch that has yet to be read. */
-    private record Place(Path file, long position, Period times, int rows) {
+    private record Place(Belief notes, long position, Period times, int rows) {
         long end() {
             return position + LoadNotes.BATCH_HEAD_BYTES + (long) Long.BYTES * rows;
         }
@@ -35,90 +28,45 @@ final class EarlierLoads {
     private record Held(long lastMs, long[] digests) {}
 
     private final StreamSchema schema;
-    private final List<Period> driven = new ArrayList<>();
-    private final List<Period> unanswered = new ArrayList<>();
+    private final List<Belief.Drive> driven = new ArrayList<>();
+    private final List<Period> doubts = new ArrayList<>();
     private final PriorityQueue<Place> next =
             new PriorityQueue<>(Comparator.comparingLong(place -> place.times.firstMs()));
     private final PriorityQueue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::lastMs));
 
-    /** Up to which time each held digest is believed. A batch that was cut has digests of rows past its last time. */
-    private final Long2LongOpenHashMap believedThroughMs = new Long2LongOpenHashMap();
+    /** For each held digest, the last time of the latest batch that has it. */
+    private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap();
 
-    /** @param clockMs the stream's, or Long.MIN_VALUE if it has not started */
-    EarlierLoads(Path directory, StreamSchema schema, long clockMs) throws IOException {
+    EarlierLoads(List<Belief> beliefs, StreamSchema schema) throws IOException {
         this.schema = schema;
-        List<Period> moves = new ArrayList<>();
-        if (Files.isDirectory(directory)) {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + LoadNotes.SUFFIX)) {
-                for (Path file : files) {
-                    open(file, clockMs, moves);
-                }
-            }
+        for (Belief notes : beliefs) {
+            open(notes);
         }
-        moves.sort(Comparator.comparingLong(Period::firstMs));
-        for (Period move : moves) {
-            Period before = !driven.isEmpty() && driven.getLast().contains(move.firstMs()) ? driven.removeLast() : move;
-            driven.add(new Period(before.firstMs(), Math.max(before.lastMs(), move.lastMs())));
-        }
+        beliefs.stream()
+                .flatMap(notes -> Stream.ofNullable(notes.driven()))
+                .sorted(Comparator.comparingLong(drive -> drive.clock().firstMs()))
+                .forEach(this::addDriven);
     }
 
-    private void open(Path file, long clockMs, List<Period> moves) throws IOException {
-        try (FileChannel in = FileChannel.open(file)) {
-            if (in.size() < LoadNotes.HEAD_BYTES) {
-                return;
-            }
-            Head head = Head.read(read(in, 0, LoadNotes.HEAD_BYTES));
-            if (clockMs == Long.MIN_VALUE || head.driven().firstMs() > clockMs) {
-                // The cluster has gone back to before that load began.
-                Files.delete(file);
-                return;
-            } else if (head.driven().lastMs() > clockMs) {
-                head = cutBack(file, head, clockMs);
-            }
-            moves.add(head.driven());
-            if (!head.unanswered().equals(Period.NONE)) {
-                unanswered.add(head.unanswered());
-            }
-            queue(firstToReach(Long.MIN_VALUE, file, in, LoadNotes.HEAD_BYTES));
-        }
+    private void addDriven(Belief.Drive next) {
+        Belief.Drive before = !driven.isEmpty()
+                        && driven.getLast().clock().contains(next.clock().firstMs())
+                ? driven.removeLast()
+                : next;
+        driven.add(new Belief.Drive(before.clock().spanning(next.clock()), Math.max(before.closed(), next.closed())));
     }
 
-    /**
-     * A clock that is behind a load's has gone back to a backup, or the load ended as it moved it. So its rows of open
-     * seconds are in doubt. That is written down, since nothing will show it once the clock has passed them.
-     */
-    private Head cutBack(Path file, Head head, long clockMs) throws IOException {
-        try (FileChannel notes = FileChannel.open(file, READ, WRITE)) {
-            long openFromMs = schema.closedThrough(clockMs) * 1000;
-            Place first = firstToReach(openFromMs, file, notes, LoadNotes.HEAD_BYTES);
-            Period doubt = head.unanswered();
-            for (Place place = first; place != null; place = firstToReach(Long.MIN_VALUE, file, notes, place.end())) {
-                doubt = doubt.spanning(new Period(Math.max(openFromMs, place.times.firstMs()), place.times.lastMs()));
+    private void open(Belief notes) throws IOException {
+        try (FileChannel in = FileChannel.open(notes.file())) {
+            queue(firstToReach(Long.MIN_VALUE, notes, in, notes.firstBytes()));
+            Period doubt = notes.unanswered();
+            Place place = firstToReach(
+                    Long.MIN_VALUE, notes, in, Math.clamp(notes.believedBytes(), notes.firstBytes(), in.size()));
+            for (; place != null; place = firstToReach(Long.MIN_VALUE, notes, in, place.end())) {
+                doubt = doubt.spanning(place.times);
             }
-            // The old clock stays until the rows have gone, so that a cut that is interrupted is made again.
-            notes.write(new Head(head.driven(), doubt).encode().flip(), 0);
-            if (first != null && first.times.firstMs() < openFromMs) {
-                // A digest does not show its time, so all of this batch's stay, and its last time is moved back.
-                notes.write(ByteBuffer.allocate(Long.BYTES).putLong(0, openFromMs - 1), first.position + Long.BYTES);
-                notes.truncate(first.end());
-            } else if (first != null) {
-                notes.truncate(first.position);
-            }
-            Head cut = new Head(new Period(head.driven().firstMs(), clockMs), doubt);
-            notes.write(cut.encode().flip(), 0);
-            return cut;
-        }
-    }
-
-    /** Gives the times and the size of each noted batch that has rows after a time. Call it before {@link #find}. */
-    void forEachBatchAfter(long timeMs, ObjIntConsumer<Period> action) throws IOException {
-        for (Place first : next) {
-            try (FileChannel in = FileChannel.open(first.file)) {
-                Place place = firstToReach(timeMs + 1, first.file, in, first.position);
-                while (place != null) {
-                    action.accept(place.times, place.rows);
-                    place = firstToReach(timeMs + 1, first.file, in, place.end());
-                }
+            if (!doubt.equals(Period.NONE)) {
+                doubts.add(doubt);
             }
         }
     }
@@ -129,54 +77,50 @@ final class EarlierLoads {
         long timeMs = batch.timeMs(row);
         turnTo(timeMs);
         long digest = LoadNotes.digest(batch, row);
-        return believes(digest, timeMs)
+        return digests.containsKey(digest)
                 ? Verdict.DUPLICATE
-                : believes(digest | LoadNotes.CONFLICT, timeMs) ? Verdict.CONFLICT : null;
-    }
-
-    private boolean believes(long digest, long timeMs) {
-        return timeMs <= believedThroughMs.getOrDefault(digest, Long.MIN_VALUE);
+                : digests.containsKey(digest | LoadNotes.CONFLICT) ? Verdict.CONFLICT : null;
     }
 
     /** Whether these loads had the clock for as long as a row of this time could be saved, and noted all that they saved. */
     boolean accountFor(long timeMs) {
-        return unanswered.stream().noneMatch(period -> period.contains(timeMs))
+        return doubts.stream().noneMatch(period -> period.contains(timeMs))
                 && driven.stream()
-                        .anyMatch(period -> period.firstMs() + schema.aheadMs() < timeMs
-                                && StreamSchema.slideOf(timeMs) <= schema.closedThrough(period.lastMs()));
+                        .anyMatch(drive -> drive.clock().firstMs() + schema.aheadMs() < timeMs
+                                && StreamSchema.slideOf(timeMs) <= drive.closed());
     }
 
     private void turnTo(long timeMs) throws IOException {
         while (!held.isEmpty() && held.element().lastMs < timeMs) {
             Held passed = held.remove();
-            Arrays.stream(passed.digests).forEach(digest -> believedThroughMs.remove(digest, passed.lastMs));
+            Arrays.stream(passed.digests).forEach(digest -> digests.remove(digest, passed.lastMs));
         }
         while (!next.isEmpty() && next.element().times.firstMs() <= timeMs) {
             Place place = next.remove();
-            try (FileChannel in = FileChannel.open(place.file)) {
+            try (FileChannel in = FileChannel.open(place.notes.file())) {
                 long[] noted = new long[place.rows];
-                read(in, place.position + LoadNotes.BATCH_HEAD_BYTES, Long.BYTES * place.rows)
+                LoadNotes.read(in, place.position + LoadNotes.BATCH_HEAD_BYTES, Long.BYTES * place.rows)
                         .asLongBuffer()
                         .get(noted);
                 held.add(new Held(place.times.lastMs(), noted));
-                Arrays.stream(noted)
-                        .forEach(digest -> believedThroughMs.mergeLong(digest, place.times.lastMs(), Math::max));
-                queue(firstToReach(timeMs, place.file, in, place.end()));
+                Arrays.stream(noted).forEach(digest -> digests.mergeLong(digest, place.times.lastMs(), Math::max));
+                queue(firstToReach(timeMs, place.notes, in, place.end()));
             }
         }
     }
 
     private void queue(@Nullable Place place) {
-        if (place != null) {
+        if (place != null && place.end() <= place.notes.believedBytes()) {
             next.add(place);
         }
     }
 
     /** A load that was ended as it wrote leaves part of a batch, and its head then says that those rows are in doubt. */
-    private static @Nullable Place firstToReach(long timeMs, Path file, FileChannel in, long from) throws IOException {
+    private static @Nullable Place firstToReach(long timeMs, Belief notes, FileChannel in, long from)
+            throws IOException {
         for (long position = from, size = in.size(); position + LoadNotes.BATCH_HEAD_BYTES <= size; ) {
-            ByteBuffer head = read(in, position, LoadNotes.BATCH_HEAD_BYTES);
-            Place place = new Place(file, position, new Period(head.getLong(), head.getLong()), head.getInt());
+            ByteBuffer head = LoadNotes.read(in, position, LoadNotes.BATCH_HEAD_BYTES);
+            Place place = new Place(notes, position, new Period(head.getLong(), head.getLong()), head.getInt());
             if (place.rows < 1 || place.rows > ReadingBatch.MAX_ROWS || place.end() > size) {
                 return null;
             } else if (place.times.lastMs() >= timeMs) {
@@ -185,15 +129,5 @@ final class EarlierLoads {
             position = place.end();
         }
         return null;
-    }
-
-    private static ByteBuffer read(FileChannel in, long position, int bytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(bytes);
-        while (buffer.hasRemaining()) {
-            if (in.read(buffer, position + buffer.position()) < 0) {
-                throw new IOException("the notes of an earlier load have just been cut short");
-            }
-        }
-        return buffer.flip();
     }
 }

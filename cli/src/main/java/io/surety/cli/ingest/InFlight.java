@@ -6,18 +6,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** Lets a bounded number of batches await their verdicts, and reports those in order. */
 final class InFlight {
     private static final int MAX_PENDING_ROWS = 500_000;
     private static final int MAX_PENDING_BATCHES = 50_000;
 
-    /** Takes the stream's verdicts, and gives those to report. */
-    interface Review {
-        Verdicts of(Verdicts verdicts) throws IOException;
-    }
-
-    private record Pending(Batch batch, CompletableFuture<Verdicts> verdicts, Review review) {}
+    private record Pending(Batch batch, CompletableFuture<Verdicts> verdicts, Consumer<Verdicts> review) {}
 
     private final Report report;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
@@ -28,7 +24,7 @@ final class InFlight {
     }
 
     /** The review is called on the caller's thread, in this call or a later one. */
-    void add(Batch batch, CompletableFuture<Verdicts> verdicts, Review review) throws IOException {
+    void add(Batch batch, CompletableFuture<Verdicts> verdicts, Consumer<Verdicts> review) throws IOException {
         pending.add(new Pending(batch, verdicts, review));
         pendingRows += batch.size();
         while (pendingRows > MAX_PENDING_ROWS
@@ -48,7 +44,9 @@ final class InFlight {
     private void reportOldest() throws IOException {
         Pending oldest = pending.remove();
         pendingRows -= oldest.batch().size();
-        report.add(oldest.batch(), oldest.review().of(await(oldest.verdicts())));
+        Verdicts verdicts = await(oldest.verdicts());
+        oldest.review().accept(verdicts);
+        report.add(oldest.batch(), verdicts);
     }
 
     static Verdicts await(CompletableFuture<Verdicts> verdicts) {

@@ -19,7 +19,7 @@ public interface Load extends Closeable {
             @Override
             public void add(int file, Chunk chunk) throws IOException {
                 report.addInvalid(file, chunk);
-                inFlight.add(new Batch(file, chunk), destination.send(chunk.readings()), verdicts -> verdicts);
+                inFlight.add(new Batch(file, chunk), destination.send(chunk.readings()), _ -> {});
             }
 
             @Override

@@ -3,6 +3,8 @@ package io.surety.cli.ingest;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -12,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
+import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Writes what one replay has saved, for {@link EarlierLoads} to read. A stream recognizes a reading only for its {@code
  * remember}, which a replay passes in moments. Losing the file loses no data.
  *
- * <p>It holds a {@link Head}, then each batch's first and last time, a count, and so many {@link #digest}s, in order of time.
- * A digest says nothing of a row that is later than its batch's last time.
+ * <p>It holds a {@link NotesHead}, then each batch's first and last time, a count, and so many {@link #digest}s, in order of
+ * time. Each call of the clock has the cluster record the file's length as the load's position.
  */
 final class LoadNotes implements Closeable {
-    static final String SUFFIX = ".v2";
-    static final int HEAD_BYTES = 4 * Long.BYTES;
+    static final String SUFFIX = ".v3";
     static final int BATCH_HEAD_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     /** The lowest bit of a digest, which is set if the row was a conflict. */
@@ -44,36 +45,23 @@ final class LoadNotes implements Closeable {
         }
     }
 
-    /**
-     * @param driven the times of the clock through which the load moved it, from Long.MIN_VALUE if it started it
-     * @param unanswered the times of rows that it may have saved without noting them
-     */
-    record Head(Period driven, Period unanswered) {
-        static Head read(ByteBuffer in) {
-            return new Head(new Period(in.getLong(), in.getLong()), new Period(in.getLong(), in.getLong()));
-        }
-
-        ByteBuffer encode() {
-            return ByteBuffer.allocate(HEAD_BYTES)
-                    .putLong(driven.firstMs)
-                    .putLong(driven.lastMs)
-                    .putLong(unanswered.firstMs)
-                    .putLong(unanswered.lastMs);
-        }
+    /** A call of the clock, which returns once the cluster has answered. */
+    interface Call {
+        void make(ClockMove.Progress load) throws InterruptedException;
     }
 
     private final Path directory;
     private final Consumer<String> warnings;
-    private Head head;
+    private NotesHead head;
     private @Nullable FileChannel file;
-    private long endBytes = HEAD_BYTES;
+    private long endBytes;
     private boolean broken;
 
-    /** @param clockMs the stream's, or Long.MIN_VALUE if it has not started */
-    LoadNotes(Path directory, long clockMs, Consumer<String> warnings) {
+    LoadNotes(Path directory, ClockState clock, Consumer<String> warnings) {
         this.directory = directory;
         this.warnings = warnings;
-        head = new Head(new Period(clockMs, clockMs), Period.NONE);
+        head = new NotesHead(new SecureRandom().nextLong() >>> 1, clock.nowMs(), 0, Period.NONE, clock.loads());
+        endBytes = head.bytes();
     }
 
     /** Of a row's values alone, so that it is found whatever file or batch it comes in. */
@@ -99,8 +87,9 @@ final class LoadNotes implements Closeable {
 
     /** Call it before the batch is sent. */
     void sending(Batch batch) {
-        long firstMs = Math.min(head.unanswered.firstMs, batch.timeMs(0));
-        setHead(head.driven, new Period(firstMs, batch.timeMs(batch.size() - 1)));
+        setHead(head.with(
+                head.confirmed(),
+                head.unanswered().spanning(new Period(batch.timeMs(0), batch.timeMs(batch.size() - 1)))));
     }
 
     void add(Batch batch, Verdicts verdicts) {
@@ -122,13 +111,20 @@ final class LoadNotes implements Closeable {
         }
     }
 
-    /** Notes that every batch has been added, and that the load takes the clock to a time, unless it is past that. */
-    void answeredAndMovingTo(long clockMs) {
-        setHead(new Period(head.driven.firstMs, Math.max(head.driven.lastMs, clockMs)), Period.NONE);
+    /** Whether the cluster knows of this load. */
+    boolean isRecorded() {
+        return head.confirmed() > 0;
     }
 
-    private void setHead(Period driven, Period unanswered) {
-        Head next = new Head(driven, unanswered);
+    /** Has a call record the load's position. Every batch must have been added. */
+    void record(Call call) throws InterruptedException {
+        head = head.with(head.confirmed(), Period.NONE);
+        write(head.encode(), 0);
+        call.make(new ClockMove.Progress(head.id(), endBytes));
+        setHead(head.with(endBytes, Period.NONE));
+    }
+
+    private void setHead(NotesHead next) {
         if (!next.equals(head)) {
             head = next;
             write(head.encode(), 0);
@@ -141,7 +137,7 @@ final class LoadNotes implements Closeable {
             while (!broken && bytes.hasRemaining()) {
                 if (file == null) {
                     Files.createDirectories(directory);
-                    file = FileChannel.open(directory.resolve(UUID.randomUUID() + SUFFIX), CREATE_NEW, WRITE);
+                    file = FileChannel.open(directory.resolve(head.id() + SUFFIX), CREATE_NEW, WRITE);
                 }
                 file.write(bytes, position + bytes.position());
             }
@@ -150,6 +146,16 @@ final class LoadNotes implements Closeable {
             warnings.accept("Cannot note the load's progress in " + directory + " (" + e
                     + "). To resume it would take --skip-old. XDG_STATE_HOME names another place.");
         }
+    }
+
+    static ByteBuffer read(FileChannel in, long position, int bytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(bytes);
+        while (buffer.hasRemaining()) {
+            if (in.read(buffer, position + buffer.position()) < 0) {
+                throw new IOException("the notes of an earlier load have just been cut short");
+            }
+        }
+        return buffer.flip();
     }
 
     @Override

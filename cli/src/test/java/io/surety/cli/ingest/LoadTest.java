@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
+import io.surety.control.catalog.ManualClock;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
@@ -19,6 +22,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,7 +36,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadTest {
     private static final StreamSchema SCHEMA = schema(10_000);
@@ -61,8 +64,7 @@ class LoadTest {
         final List<Reading> saved = new ArrayList<>();
         final Set<String> identities = new HashSet<>();
 
-        @Nullable
-        Long clockMs;
+        ManualClock clock = ManualClock.UNSTARTED;
 
         /** The reply to every send, which fails at a flush. */
         @Nullable
@@ -72,7 +74,7 @@ class LoadTest {
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
-        Runnable afterLatenessIsAsked = () -> {};
+        Runnable beforeMove = () -> {};
         long mostAheadMs;
         long mostOpenMs;
         long latenessMs = SCHEMA.latenessMs();
@@ -86,12 +88,12 @@ class LoadTest {
                 return stalled;
             }
             Verdicts.Builder verdicts = new Verdicts.Builder();
-            long nowMs = Objects.requireNonNull(clockMs);
+            long nowMs = clock.nowMs();
             for (int row = 0; row < batch.size(); row++) {
                 long timeMs = batch.longs(0)[row];
                 mostAheadMs = Math.max(mostAheadMs, timeMs - nowMs);
-                mostOpenMs = Math.max(mostOpenMs, timeMs - Math.max(startMs, nowMs - latenessMs));
-                if (StreamSchema.slideOf(timeMs) <= Math.floorDiv(nowMs - latenessMs, 1000)) {
+                mostOpenMs = Math.max(mostOpenMs, timeMs - Math.max(startMs, closed() * 1000));
+                if (StreamSchema.slideOf(timeMs) <= closed()) {
                     verdicts.add(
                             row,
                             Verdict.LATE,
@@ -121,31 +123,54 @@ class LoadTest {
             }
         }
 
-        @Override
-        public void advanceClock(long nowMs) throws InterruptedException {
-            assertThat(nowMs).isGreaterThan(clockMs == null ? Long.MIN_VALUE : clockMs);
-            if (movesBeforeALostOne-- == 0) {
-                throw new InterruptedException();
-            }
-            startMs = clockMs == null ? nowMs : startMs;
-            clockMs = nowMs;
-            if (--movesLeft == 0) {
-                throw new InterruptedException();
-            }
+        long closed() {
+            return Math.max(clock.sealed(), Math.floorDiv(clock.nowMs() - latenessMs, 1000));
+        }
+
+        void advanceClock(long nowMs) throws InterruptedException {
+            var _ = moveClock(ClockMove.to(nowMs));
         }
 
         @Override
-        public long latenessMs() {
-            long answerMs = latenessMs;
-            afterLatenessIsAsked.run();
-            return answerMs;
+        public ClockState moveClock(ClockMove move) throws InterruptedException {
+            if (move.nowMs() != null) {
+                assertThat(move.nowMs()).isGreaterThan(clock.nowMs());
+                beforeMove.run();
+                if (movesBeforeALostOne-- == 0) {
+                    throw new InterruptedException();
+                }
+            }
+            ManualClock before = clock;
+            clock = before.movedBy(move);
+            if (clock.equals(ManualClock.UNSTARTED)) {
+                return ClockState.UNSTARTED;
+            }
+            startMs = before.equals(ManualClock.UNSTARTED) ? clock.nowMs() : startMs;
+            if (move.load() != null && move.load().position() > 0) {
+                clock = clock.noting(move.load(), closed(), !clock.equals(before));
+            }
+            if (move.nowMs() != null && --movesLeft == 0) {
+                throw new InterruptedException();
+            }
+            return new ClockState(BigDecimal.valueOf(clock.nowMs(), 3), closed(), clock.loads());
         }
 
         @Override
-        public long closeWindows(long timeMs) {
+        public void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException {
             closedMs = timeMs;
-            clockMs = Math.max(Objects.requireNonNull(clockMs), timeMs + 1000 + SCHEMA.latenessMs());
-            return timeMs + 1000 + SCHEMA.latenessMs();
+            var _ = moveClock(new ClockMove(null, StreamSchema.slideOf(timeMs), load));
+        }
+
+        /** Returns what restores it, as copied directories do: under the same cluster id. */
+        Runnable backUp() {
+            ManualClock clockThen = clock;
+            int savedThen = saved.size();
+            Set<String> identitiesThen = Set.copyOf(identities);
+            return () -> {
+                clock = clockThen;
+                saved.subList(savedThen, saved.size()).clear();
+                identities.retainAll(identitiesThen);
+            };
         }
     }
 
@@ -197,7 +222,7 @@ class LoadTest {
                 Instant.ofEpochSecond(1_800_000_000),
                 notes::add);
         try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
-                Load load = new Replay(stream.schema, stream.clockMs, stream, report, settings)) {
+                Load load = new Replay(stream.schema, stream, report, settings)) {
             for (int file = 0; file < files.length; file++) {
                 TextReader reader =
                         TextReader.open(TextReader.Format.CSV, files[file].getBytes(UTF_8), stream.schema, OPTIONS);
@@ -289,17 +314,17 @@ class LoadTest {
             site = each;
             replayEverySecond(6, 0, 15_000);
         }
-        assertThat(stream.clockMs).isEqualTo(START * 1000);
+        assertThat(stream.clock.nowMs()).isEqualTo(START * 1000);
     }
 
     @Test
-    @ExpectedToFail("a later load may have rows of the same seconds, so such a load counts only its own")
-    void secondsThatAreKeptOpenCloseOnlyOnceAllLoadsTogetherHaveSentTooMany() throws IOException, InterruptedException {
+    void secondsThatAreKeptOpenStayOpenHoweverManyAreSent() throws IOException, InterruptedException {
         keepOpen = true;
-        replayEverySecond(6, 0, 30_000);
-        assertThat(stream.clockMs).isEqualTo(START * 1000);
-        assertThat(replayEverySecond(6, 30_000, 50_000)).startsWith("120,000 saved, 0 duplicate, 0 refused");
-        assertThat(stream.mostAheadMs).isLessThan(45_000_000);
+        replayEverySecond(6, 0, 55_000);
+        assertThat(stream.clock.nowMs()).isEqualTo(START * 1000);
+        assertThat(replayEverySecond(6, 55_000, 75_000)).startsWith("120,000 saved, 0 duplicate, 0 refused");
+        site = "b";
+        assertThat(replayEverySecond(6, 0, 10)).startsWith("60 saved, 0 duplicate, 0 refused");
     }
 
     @ParameterizedTest
@@ -310,10 +335,10 @@ class LoadTest {
         stream.latenessMs = declaredLatenessMs;
         assertThat(replayEverySecond(6, 0, 15_000)).startsWith("90,000 saved, 0 duplicate, 0 refused");
         assertThat(stream.mostOpenMs).isLessThan(7_200_000);
+        assertThat(stream.clock.nowMs()).isEqualTo((START + 15_000) * 1000);
     }
 
     @Test
-    @ExpectedToFail("a load cannot learn which lateness the seconds of a started stream have")
     void norDoesItOnceTheClockHasStarted() throws IOException, InterruptedException {
         stream.advanceClock(START * 1000);
         aLongLatenessDoesNotKeepLoadedSecondsOpen(10_000);
@@ -328,11 +353,10 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail("asking for the lateness and moving the clock are two calls")
     void norDoesOneThatIsCutJustBeforeTheClockMoves() throws IOException, InterruptedException {
         declaredLatenessMs = 86_400_000;
         stream.latenessMs = declaredLatenessMs;
-        stream.afterLatenessIsAsked = () -> stream.latenessMs = SCHEMA.latenessMs();
+        stream.beforeMove = () -> stream.latenessMs = stream.saved.isEmpty() ? declaredLatenessMs : SCHEMA.latenessMs();
         assertThat(replayEverySecond(6, 0, 5000)).startsWith("30,000 saved, 0 duplicate, 0 refused");
     }
 
@@ -375,7 +399,6 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail("that move looks like a restore, so the notes of the seconds that were still open are given up")
     void soDoesOneThatWasFinishedWithOnlyTheRemainingRows() throws IOException, InterruptedException {
         String text = file(IntStream.range(0, 600).mapToObj(row -> (long) row));
         stream.schema = schema(100_000);
@@ -390,9 +413,10 @@ class LoadTest {
     void aRestoreLeavesOnlyTheClosedPartOfABatchBelieved(int closedSeconds) throws IOException, InterruptedException {
         String text = file(IntStream.range(0, 300).mapToObj(row -> (long) row));
         stream.schema = schema(100_000);
+        replay(file(IntStream.range(0, closedSeconds).mapToObj(row -> (long) row)));
+        Runnable restore = stream.backUp();
         replay(text);
-        stream.clockMs = (START + closedSeconds) * 1000 + SCHEMA.latenessMs();
-        stream.saved.subList(closedSeconds, 300).clear();
+        restore.run();
         replay(hour(1));
         skipOld = true;
         assertThat(replay(file(Stream.of((long) closedSeconds)))).startsWith("0 saved, 0 duplicate, 0 refused");
@@ -407,11 +431,11 @@ class LoadTest {
         assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
         Path firstMachine = directory;
         directory = otherMachine;
-        Long clockMs = stream.clockMs;
+        ManualClock clock = stream.clock;
         assertThatThrownBy(() -> replay(text))
                 .hasMessageContainingAll("nothing was loaded", "a line 2", "another machine", "--skip-old");
         assertThat(stream.saved).hasSize(40);
-        assertThat(stream.clockMs).isEqualTo(clockMs);
+        assertThat(stream.clock).isEqualTo(clock);
 
         skipOld = true;
         assertThat(replay(text)).startsWith("60 saved, 0 duplicate, 0 refused").contains("40 skipped");
@@ -448,7 +472,6 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail("only a clock that is behind the notes shows that the cluster went back")
     void norAreTheyIfTheClockHasBeenMovedPastThem() throws IOException, InterruptedException {
         loadTwoHoursAndGoBackTo(1);
         stream.advanceClock((START + 3 * 3600) * 1000);
@@ -457,11 +480,82 @@ class LoadTest {
     }
 
     private void loadTwoHoursAndGoBackTo(int hoursInBackup) throws IOException, InterruptedException {
+        Runnable beforeAll = stream.backUp();
         replay(hour(0));
-        Long backedUpMs = hoursInBackup == 0 ? null : stream.clockMs;
+        Runnable afterOne = stream.backUp();
         replay(hour(1));
-        stream.clockMs = backedUpMs;
-        stream.saved.subList(60 * hoursInBackup, 120).clear();
+        (hoursInBackup == 0 ? beforeAll : afterOne).run();
+    }
+
+    @Test
+    void aRestoreToTheMiddleOfALoadTakesItsNotesBackThere() throws IOException, InterruptedException {
+        List<Runnable> backups = new ArrayList<>();
+        stream.beforeMove = () -> backups.add(stream.backUp());
+        replay(hour(0));
+        backups.get(21).run();
+        stream.advanceClock((START + 3 * 3600) * 1000);
+        skipOld = true;
+        assertThat(stream.saved).hasSize(21);
+        assertThat(replay(hour(0)))
+                .startsWith("0 saved, 20 duplicate, 0 refused")
+                .contains("40 skipped");
+    }
+
+    @Test
+    void aRestoreVoidsALoadThatNeverMovedTheClock() throws IOException, InterruptedException {
+        stream.schema = schema(86_400_000);
+        stream.advanceClock(START * 1000);
+        Runnable restore = stream.backUp();
+        keepOpen = true;
+        replay(hour(0));
+        restore.run();
+        keepOpen = false;
+        replay(hour(1));
+        skipOld = true;
+        assertThat(replay(hour(0))).startsWith("0 saved, 0 duplicate");
+    }
+
+    @Test
+    void notesOutliveTheirPlaceInTheCluster() throws IOException, InterruptedException {
+        for (int loads = 1; loads <= 40; loads++) {
+            assertThat(replay(file(IntStream.range(0, loads).mapToObj(row -> 60L * row))))
+                    .startsWith("1 saved, " + (loads - 1) + " duplicate, 0 refused");
+        }
+    }
+
+    @Test
+    void aCutInAheadStopsALoadBeforeItsRowsAreLate() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 300).mapToObj(row -> (long) row));
+        stream.schema = schema(100_000);
+        stream.onFlush = () -> stream.schema = SCHEMA;
+        assertThatThrownBy(() -> replay(text)).hasMessageContaining("ahead was cut");
+        assertThat(replay(text)).contains(" 0 refused");
+        assertThat(stream.saved).hasSize(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 1", "61, 0"})
+    void notesOfVersion2AreReadUnlessTheClockIsBehindThem(int drivenSeconds, int duplicates) throws Exception {
+        String text = file(Stream.of(0L, 60L));
+        Batch rows = new Batch(
+                0,
+                TextReader.open(TextReader.Format.CSV, text.getBytes(UTF_8), SCHEMA, OPTIONS)
+                        .read(1));
+        Files.write(
+                Files.createDirectory(directory.resolve("log")).resolve("earlier.v2"),
+                ByteBuffer.allocate(60)
+                        .putLong(Long.MIN_VALUE)
+                        .putLong((START + drivenSeconds) * 1000)
+                        .putLong(Long.MAX_VALUE)
+                        .putLong(Long.MIN_VALUE)
+                        .putLong(START * 1000)
+                        .putLong(START * 1000)
+                        .putInt(1)
+                        .putLong(LoadNotes.digest(rows, 0))
+                        .array());
+        stream.clock = ManualClock.at((START + 60) * 1000);
+        skipOld = true;
+        assertThat(replay(text)).startsWith("1 saved, " + duplicates + " duplicate, 0 refused");
     }
 
     private static String hour(int number) {
@@ -498,7 +592,7 @@ class LoadTest {
                         + base64.encodeToString(
                                 MessageDigest.getInstance("SHA-256").digest(batch.encode())) + " "
                         + base64.encodeToString(Verdicts.allSaved(1).encode()));
-        stream.clockMs = (START + 60) * 1000;
+        stream.clock = ManualClock.at((START + 60) * 1000);
         assertThat(replay(file(Stream.of(0L, 60L)))).startsWith("1 saved, 1 duplicate, 0 refused");
     }
 
@@ -530,7 +624,7 @@ class LoadTest {
     void aTimeOfZeroDoesNotMakeDatesLookLikeATrace(String times) {
         assertThatThrownBy(() -> replay(HEADER + times.replace(" ", ",a,1\n") + ",a,1"))
                 .hasMessageContaining("dates such as 1970-08-23");
-        assertThat(stream.clockMs).isNull();
+        assertThat(stream.clock).isEqualTo(ManualClock.UNSTARTED);
     }
 
     @ParameterizedTest
@@ -549,7 +643,7 @@ class LoadTest {
             """)
     void aFileThatMayBeMisreadLeavesTheClockAlone(String row, String message) {
         assertThatThrownBy(() -> replay("ts;id;load\n" + row)).hasMessageContaining(message);
-        assertThat(stream.clockMs).isNull();
+        assertThat(stream.clock).isEqualTo(ManualClock.UNSTARTED);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.surety.cluster.gateway;
 
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
 import io.surety.api.ResultQuery;
@@ -125,19 +127,23 @@ public final class ClientRequests {
         return delete(ControlCalls.DELETE_STREAM, name, ticket);
     }
 
-    public CompletableFuture<Long> advanceClock(String name, long nowMs, Ticket ticket) {
-        if (nowMs < EARLIEST_CLOCK_MS || nowMs > LATEST_CLOCK_MS) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST, "now must be in epoch seconds, between the years 0 and 9999");
-        }
+    public CompletableFuture<ClockState> moveClock(String name, ClockMove move, Ticket ticket) {
+        checkClockTime("now", move.nowMs(), 1);
+        checkClockTime("seal", move.seal(), 1000);
         return Async.then(
                 loop,
-                control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(name, nowMs, new Request(ticket))),
-                state -> partitions.sync(
-                        state,
-                        state.map().stream(name)
-                                .orElseThrow(() -> notFound("stream " + name))
-                                .id()));
+                control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(name, move, new Request(ticket))),
+                state -> {
+                    StreamEntry stream = state.map().stream(name).orElseThrow(() -> notFound("stream " + name));
+                    return partitions.sync(state, stream.id()).thenApply(_ -> state.clockStateOf(stream));
+                });
+    }
+
+    private static void checkClockTime(String field, @Nullable Long time, long unitMs) {
+        if (time != null && (time < EARLIEST_CLOCK_MS / unitMs || time > LATEST_CLOCK_MS / unitMs)) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, field + " must be in epoch seconds, between the years 0 and 9999");
+        }
     }
 
     /** Safe on any loop. */

@@ -110,6 +110,11 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public long sealedThrough() {
+        return state.manualClock(stream.id()).sealed();
+    }
+
+    @Override
     public boolean wallClock() {
         return stream.definition().wallClock();
     }

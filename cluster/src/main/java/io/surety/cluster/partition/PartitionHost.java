@@ -146,10 +146,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     @Override
     public void update(ControlState state) {
         long clockBeforeMs = context.clockMs();
+        long sealedBefore = context.sealedThrough();
         context.update(state);
         StreamEntry stream = context.stream();
         if (!context.wallClock()
-                && context.clockMs() != clockBeforeMs
+                && (context.clockMs() != clockBeforeMs || context.sealedThrough() != sealedBefore)
                 && partition.group().leads()) {
             // Whoever moved the clock may have died before telling this partition.
             loop.when(partition.sync(), _ -> {}, Async::expected);

@@ -95,7 +95,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         }
         TaskRoot root = roots.rootOf(task);
         long decided = root.resultsThrough();
-        long lagSeconds = Math.max(0, stream.timetable().dueThrough(clockMs) - decided);
+        long lagSeconds = Math.max(0, control.state().dueThrough(stream, clockMs) - decided);
         Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
         if (stop == null && newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(

@@ -54,20 +54,6 @@ public final class CatalogEdits {
         draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
 
-    static void advanceClock(Draft draft, StreamEntry stream, long nowMs) {
-        if (stream.definition().wallClock()) {
-            throw conflict("stream " + stream.name() + " follows the wall clock");
-        }
-        long shownMs = draft.clockMs(stream);
-        if (nowMs < shownMs) {
-            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(shownMs) + ", and never goes back");
-        }
-        draft.setClock(stream.id(), nowMs);
-        if (stream.start() == null) {
-            Starts.startStream(draft, stream);
-        }
-    }
-
     static void deleteTask(Draft draft, TaskEntry task) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         draft.removeTask(task.id());
@@ -172,7 +158,7 @@ public final class CatalogEdits {
     /** New terms cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
     private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
         if (keepsTerms(stream, wanted)) {
-            return stream.timetable().dueThrough(draft.clockMs(stream)) + 1;
+            return draft.dueThrough(stream) + 1;
         }
         long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
         long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
@@ -233,9 +219,7 @@ public final class CatalogEdits {
             earlier.removeIf(old -> old.through() <= decided);
             long clockMs = draft.clockMs(stream);
             // Under the wall clock a slide may be answered as soon as it ends, before it closes.
-            long through = stream.definition().wallClock()
-                    ? StreamSchema.slideOf(clockMs)
-                    : stream.timetable().dueThrough(clockMs);
+            long through = stream.definition().wallClock() ? StreamSchema.slideOf(clockMs) : draft.dueThrough(stream);
             earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
         }
         TaskEntry updated = task.withDefinition(wanted, earlier);

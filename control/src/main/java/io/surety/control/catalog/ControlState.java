@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import io.surety.api.ClockState;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.ClusterClock;
@@ -15,21 +16,21 @@ import org.jspecify.annotations.Nullable;
  * Everything that the control group has decided, but for results. Clocks and marks change often, so they travel apart
  * from the map.
  *
- * @param clocks the manual clocks, in epoch milliseconds, by stream id
+ * @param clocks the manual clocks, by stream id
  * @param marks by feed family
  * @param settled by stream id, the slide up to which its value-range boundaries are final
  */
 public record ControlState(
         long version,
         ClusterMap map,
-        SortedMap<Long, Long> clocks,
+        SortedMap<Long, ManualClock> clocks,
         SortedMap<String, Mark> marks,
         SortedMap<Long, Long> settled) {
     /** A later state, without its map if the receiver has that already. */
     public record Update(
             long version,
             @Nullable ClusterMap map,
-            SortedMap<Long, Long> clocks,
+            SortedMap<Long, ManualClock> clocks,
             SortedMap<String, Mark> marks,
             SortedMap<Long, Long> settled) {
         /** Whether it was drafted on a state. Only the first of an era skips versions. */
@@ -142,6 +143,26 @@ public record ControlState(
 
     /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */
     public long clockMs(StreamEntry stream, long clusterTimeMs) {
-        return stream.definition().wallClock() ? clusterTimeMs : clocks.getOrDefault(stream.id(), ClusterClock.UNKNOWN);
+        return stream.definition().wallClock()
+                ? clusterTimeMs
+                : manualClock(stream.id()).nowMs();
+    }
+
+    /** A stream that has gone live keeps its own, for the seal. */
+    public ManualClock manualClock(long streamId) {
+        return clocks.getOrDefault(streamId, ManualClock.UNSTARTED);
+    }
+
+    /** The newest slide that is closed at a time of the stream's clock, unless some are held. */
+    public long dueThrough(StreamEntry stream, long clockMs) {
+        return Math.max(
+                stream.timetable().dueThrough(clockMs), manualClock(stream.id()).sealed());
+    }
+
+    public ClockState clockStateOf(StreamEntry stream) {
+        ManualClock clock = clocks.get(stream.id());
+        return clock == null
+                ? ClockState.UNSTARTED
+                : new ClockState(Seconds.of(clock.nowMs()), dueThrough(stream, clock.nowMs()), clock.loads());
     }
 }

@@ -36,7 +36,7 @@ public final class Draft {
     private final SortedMap<Long, TaskStop> stopped;
     private final SortedMap<Long, String> pushedBack;
     private final List<ClusterStatus.Decision> decisions;
-    private final SortedMap<Long, Long> clocks;
+    private final SortedMap<Long, ManualClock> clocks;
     private final SortedMap<String, Mark> marks;
     private final List<String> draining;
     private final List<Era> eras;
@@ -95,7 +95,7 @@ public final class Draft {
         ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
         SortedMap<Long, Long> settled = new TreeMap<>();
         for (StreamEntry stream : map.startedStreams()) {
-            long ahead = stream.timetable().dueThrough(clockMs(stream)) + BoundaryMoves.leadSlides(map, stream);
+            long ahead = dueThrough(stream) + BoundaryMoves.leadSlides(map, stream);
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
         return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), settled);
@@ -257,7 +257,20 @@ public final class Draft {
     }
 
     public long clockMs(StreamEntry stream) {
-        return new ControlState(version(), base.map(), clocks, marks, base.settled()).clockMs(stream, clusterTimeMs);
+        return withClocks().clockMs(stream, clusterTimeMs);
+    }
+
+    /** The newest slide that is closed, unless some are held. */
+    public long dueThrough(StreamEntry stream) {
+        return withClocks().dueThrough(stream, clockMs(stream));
+    }
+
+    ManualClock manualClock(long streamId) {
+        return withClocks().manualClock(streamId);
+    }
+
+    private ControlState withClocks() {
+        return new ControlState(version(), base.map(), clocks, marks, base.settled());
     }
 
     /** The last slide whose boundaries an owner may already rely on. */
@@ -265,8 +278,8 @@ public final class Draft {
         return base.settled().getOrDefault(stream.id(), Long.MIN_VALUE);
     }
 
-    public void setClock(long streamId, long nowMs) {
-        clocks.put(streamId, nowMs);
+    void setClock(long streamId, ManualClock clock) {
+        clocks.put(streamId, clock);
     }
 
     public Mark markOf(FeedId feed) {

@@ -31,7 +31,7 @@ public final class Partitioning {
     public static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
         long origin = draft.markOf(FeedId.blocks(streamId, 0)).floor();
-        long rowsAfter = Math.max(origin, stream.timetable().dueThrough(draft.clockMs(stream)));
+        long rowsAfter = Math.max(origin, draft.dueThrough(stream));
         for (TaskEntry task : keyedTasksOf(draft, streamId)) {
             // Rows up to the safe mark are expected to exist already, and would never be made. The mark of a
             // long slide can stand in the future, just before its next result.

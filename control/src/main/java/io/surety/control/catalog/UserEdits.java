@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
@@ -51,9 +52,9 @@ public final class UserEdits {
     }
 
     /** It leaves no receipt: a clock never goes back, so a second copy has nothing to do. */
-    public static void advanceClock(Draft draft, String name, long nowMs, Request request) {
+    public static void moveClock(Draft draft, String name, ClockMove move, Request request) {
         Backups.requireClocksMayMove(draft);
-        CatalogEdits.advanceClock(draft, streamOf(draft, name, request), nowMs);
+        ClockEdits.move(draft, streamOf(draft, name, request), move);
     }
 
     public static void drain(Draft draft, String node, boolean drain, Request request) {

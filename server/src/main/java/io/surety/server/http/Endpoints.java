@@ -75,7 +75,7 @@ public final class Endpoints {
                         "empty",
                         "progress",
                         "task_id"),
-                endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
+                endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
                 // Senders need it too, to find the binary port.
                 new Endpoint(
                         GET,

@@ -5,6 +5,8 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.surety.api.Applied;
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
@@ -138,8 +140,8 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
-        return node.advanceClock(stream, nowMs, ticket);
+    public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
+        return node.moveClock(stream, move, ticket);
     }
 
     @Override

@@ -1,0 +1,117 @@
+package io.surety.cli.ingest;
+
+import io.surety.api.ClockState;
+import io.surety.cli.ingest.LoadNotes.Period;
+import io.surety.protocol.StreamSchema;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of one file of {@link LoadNotes} belongs to the history that the cluster has now.
+ *
+ * @param firstBytes where its batches begin
+ * @param believedBytes where those end that are believed. A restore has given up any later ones, or may have.
+ * @param driven null unless all that it saved while it had the clock is noted, but for the unanswered rows
+ */
+record Belief(
+        Path file,
+        long firstBytes,
+        long believedBytes,
+        Period unanswered,
+        @Nullable Drive driven) {
+    private static final String SUFFIX_2 = ".v2";
+    private static final int HEAD_BYTES_2 = 4 * Long.BYTES;
+    private static final BinaryOperator<ClockState.Load> FURTHER =
+            BinaryOperator.maxBy(Comparator.comparingLong(ClockState.Load::position)
+                    .thenComparingLong(ClockState.Load::nowMs)
+                    .thenComparingLong(ClockState.Load::closed));
+
+    /** The times through which loads moved the clock, from Long.MIN_VALUE if they started it, and the slide that this closed. */
+    record Drive(Period clock, long closed) {}
+
+    static List<Belief> ofAll(Path directory, StreamSchema schema, ClockState clock) throws IOException {
+        List<Belief> beliefs = new ArrayList<>();
+        Map<Long, NotesHead> heads = new HashMap<>();
+        Map<Path, NotesHead> files = new HashMap<>();
+        for (Path file : list(directory)) {
+            try (FileChannel in = FileChannel.open(file)) {
+                NotesHead head = file.toString().endsWith(LoadNotes.SUFFIX) ? NotesHead.read(in) : null;
+                if (head != null) {
+                    heads.put(head.id(), head);
+                    files.put(file, head);
+                } else if (file.toString().endsWith(SUFFIX_2) && in.size() >= HEAD_BYTES_2) {
+                    addVersion2(beliefs, file, LoadNotes.read(in, 0, HEAD_BYTES_2), schema, clock.nowMs());
+                }
+            }
+        }
+        Map<Long, ClockState.Load> history = historyOf(clock, heads);
+        for (Map.Entry<Path, NotesHead> file : files.entrySet()) {
+            beliefs.add(of(
+                    file.getKey(), file.getValue(), history.get(file.getValue().id())));
+        }
+        return beliefs;
+    }
+
+    private static List<Path> list(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    /** The loads that the cluster names, those that it named to them, and so on. */
+    private static Map<Long, ClockState.Load> historyOf(ClockState clock, Map<Long, NotesHead> heads) {
+        Map<Long, ClockState.Load> history = new HashMap<>();
+        for (ArrayDeque<ClockState.Load> named = new ArrayDeque<>(clock.loads()); !named.isEmpty(); ) {
+            ClockState.Load load = named.remove();
+            NotesHead head = heads.get(load.id());
+            if (head != null && !history.containsKey(load.id())) {
+                named.addAll(head.before());
+            }
+            history.merge(load.id(), load, FURTHER);
+        }
+        return history;
+    }
+
+    private static Belief of(Path file, NotesHead head, ClockState.@Nullable Load load) throws IOException {
+        if (load == null) {
+            return new Belief(file, head.bytes(), 0, head.unanswered(), null);
+        }
+        // Only a restore takes back what the cluster has confirmed. A load that was killed has merely noted more.
+        long believedBytes = load.position() < head.confirmed() ? load.position() : Long.MAX_VALUE;
+        Drive driven = new Drive(new Period(head.fromMs(), load.nowMs()), load.closed());
+        return new Belief(
+                file,
+                head.bytes(),
+                believedBytes,
+                head.unanswered(),
+                Files.size(file) < load.position() ? null : driven);
+    }
+
+    /** The cluster knows nothing of such a load. Only a clock that is behind it shows a restore, and not for long. */
+    private static void addVersion2(List<Belief> beliefs, Path file, ByteBuffer head, StreamSchema schema, long clockMs)
+            throws IOException {
+        Period clock = new Period(head.getLong(), head.getLong());
+        if (clock.lastMs() > clockMs) {
+            Files.delete(file);
+        } else {
+            Drive driven = new Drive(clock, schema.closedThrough(clock.lastMs()));
+            beliefs.add(
+                    new Belief(file, HEAD_BYTES_2, Long.MAX_VALUE, new Period(head.getLong(), head.getLong()), driven));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package io.surety.cli.ingest;
+
+import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a replay's sorted rows in batches that each fit within {@code ahead}. It moves the clock only to the first row that
+ * it has yet to send, and seals the seconds before that, so no lateness matters to it.
+ */
+final class ClockDriver implements TimeSorter.RowSink, Closeable {
+    private static final int MANY_CLOCK_MOVES = 300;
+
+    private final StreamSchema schema;
+    private final Timeline.Span span;
+    private final Destination destination;
+    private final Report report;
+    private final Replay.Settings settings;
+    private final LoadNotes notes;
+    private final BatchNotes batchNotes;
+    private final ClosedRows closedRows;
+    private final InFlight inFlight;
+    private final OpenWeight weight;
+    private final long stepMs;
+    private final long closedAtStart;
+    private Batch batch;
+    private long batchFromMs;
+    private long nowMs;
+    private long newestMs = Long.MIN_VALUE;
+    private long moves;
+    private long unfollowed;
+    private boolean aheadWasCut;
+
+    ClockDriver(
+            StreamSchema schema,
+            ClockState clock,
+            Timeline.Span span,
+            Destination destination,
+            Report report,
+            Replay.Settings settings)
+            throws IOException {
+        this.schema = schema;
+        this.span = span;
+        this.destination = destination;
+        this.report = report;
+        this.settings = settings;
+        notes = new LoadNotes(settings.notesDirectory(), clock, settings.messages());
+        batchNotes = new BatchNotes(settings.notesDirectory());
+        EarlierLoads earlier = new EarlierLoads(Belief.ofAll(settings.notesDirectory(), schema, clock), schema);
+        closedRows = new ClosedRows(schema, earlier, destination, report, notes, settings);
+        inFlight = new InFlight(report);
+        weight = new OpenWeight(settings.partitions());
+        stepMs = Math.max(1, schema.aheadMs());
+        closedAtStart = Objects.requireNonNullElse(clock.closed(), Long.MIN_VALUE);
+        nowMs = clock.nowMs();
+        batch = new Batch(schema);
+    }
+
+    @Override
+    public void add(Batch from, int row) throws IOException, InterruptedException {
+        long timeMs = from.timeMs(row);
+        long fromMs = timeMs > span.lastMs() ? Long.MAX_VALUE : timeMs - Math.floorMod(timeMs, stepMs);
+        if (fromMs != batchFromMs || batch.size() == Replay.BATCH_ROWS) {
+            send();
+            batchFromMs = fromMs;
+        }
+        batch.add(from, row);
+    }
+
+    void finish() throws IOException, InterruptedException {
+        send();
+        closedRows.finish();
+        awaitVerdicts();
+        if (unfollowed > 0) {
+            settings.messages()
+                    .accept("The clock did not follow " + unfollowed + (unfollowed == 1 ? " row" : " rows")
+                            + " beyond a gap after " + Instant.ofEpochMilli(span.lastMs())
+                            + ". If their times are right, load again with a --max-gap-days that spans it.");
+        }
+        if (newestMs != Long.MIN_VALUE && !settings.keepOpen()) {
+            notes.record(load -> destination.closeWindows(newestMs, load));
+        } else {
+            callClock(null, null);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (notes) {
+            inFlight.drain();
+        }
+    }
+
+    private void send() throws IOException, InterruptedException {
+        Batch full = batch;
+        if (full.size() == 0) {
+            return;
+        }
+        batch = new Batch(schema);
+        if (full.timeMs(0) > span.lastMs()) {
+            unfollowed += full.size();
+            begin();
+            sendRows(full, 0, full.size());
+            return;
+        }
+        newestMs = full.timeMs(full.size() - 1);
+        Batch open = wasClosed(full, 0) ? settleClosed(full) : full;
+        if (open.size() > 0) {
+            begin();
+            sendOpen(open);
+        }
+    }
+
+    private boolean wasClosed(Batch rows, int row) {
+        return StreamSchema.slideOf(rows.timeMs(row)) <= closedAtStart;
+    }
+
+    /** Returns the other rows. An open second may take what it refused before, and knows its duplicates. */
+    private Batch settleClosed(Batch full) throws IOException {
+        Verdicts known = batchNotes.find(full);
+        if (known != null) {
+            report.add(full, known);
+            return new Batch(schema);
+        }
+        closedRows.add(full.select(row -> wasClosed(full, row)));
+        return full.select(row -> !wasClosed(full, row));
+    }
+
+    /** The cluster learns of the load before it saves a row, since only then are its notes believed. */
+    private void begin() throws IOException, InterruptedException {
+        if (!notes.isRecorded()) {
+            closedRows.finish();
+            callClock(nowMs == Long.MIN_VALUE ? span.firstMs() : null, null);
+        }
+    }
+
+    private void sendOpen(Batch open) throws IOException, InterruptedException {
+        if (newestMs > nowMs + schema.aheadMs()) {
+            moveTo(open.timeMs(0));
+            countWaitForAhead();
+        }
+        int from = 0;
+        // Seconds that are kept open may have more rows in a later load, so they spill instead.
+        for (int row = 0; !settings.keepOpen() && row < open.size(); row++) {
+            long timeMs = open.timeMs(row);
+            if (weight.isFullBefore(timeMs) && timeMs > span.firstMs()) {
+                sendRows(open, from, row);
+                from = row;
+                moveTo(timeMs);
+            }
+            weight.add(timeMs);
+        }
+        sendRows(open, from, open.size());
+    }
+
+    private void sendRows(Batch rows, int from, int to) throws IOException {
+        if (from == to) {
+            return;
+        }
+        Batch open = to - from == rows.size() ? rows : rows.select(row -> from <= row && row < to);
+        notes.sending(open);
+        inFlight.add(open, destination.send(open.readings), verdicts -> {
+            notes.add(open, verdicts);
+            aheadWasCut |= open.timeMs(0) <= span.lastMs() && verdicts.count(Verdict.FUTURE) > 0;
+        });
+    }
+
+    /** Every verdict is noted before the stream can forget it. */
+    private void awaitVerdicts() throws IOException {
+        destination.flush();
+        inFlight.drain();
+        if (aheadWasCut) {
+            throw new IllegalStateException(
+                    "the stream's ahead was cut during the load, so some rows were refused as future."
+                            + " Their seconds are still open: run the same command again.");
+        }
+    }
+
+    /** Takes the clock to the first row that has yet to be sent. */
+    private void moveTo(long timeMs) throws IOException, InterruptedException {
+        awaitVerdicts();
+        callClock(timeMs > nowMs ? timeMs : null, settings.keepOpen() ? null : StreamSchema.slideOf(timeMs) - 1);
+        weight.clear();
+    }
+
+    private void callClock(@Nullable Long toMs, @Nullable Long seal) throws InterruptedException {
+        notes.record(load ->
+                nowMs = destination.moveClock(new ClockMove(toMs, seal, load)).nowMs());
+    }
+
+    private void countWaitForAhead() {
+        if (++moves == MANY_CLOCK_MOVES && span.lastMs() - nowMs > MANY_CLOCK_MOVES * stepMs) {
+            settings.messages()
+                    .accept(
+                            "The load has reached " + Instant.ofEpochMilli(nowMs)
+                                    + ". It waits each time that it moves the clock: a stream declared with 'ahead: 1d' loads faster.");
+        }
+    }
+}

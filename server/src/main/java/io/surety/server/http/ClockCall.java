@@ -1,0 +1,86 @@
+package io.surety.server.http;
+
+import io.surety.api.ClockMove;
+import io.surety.api.Gateway;
+import io.surety.api.Ticket;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.Json;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Moves a manual clock, and answers with where it stands. */
+record ClockCall(Gateway gateway) {
+    private static final BigDecimal MAX_SECONDS = new BigDecimal("253402300800");
+    private static final int MAX_DECIMALS = 100;
+    private static final String SHAPE =
+            "the body must be {\"now\": EPOCH_SECONDS}, {\"seal\": EPOCH_SECONDS}, both, or {\"close\": EPOCH_SECONDS}";
+
+    CompletableFuture<Reply> post(Request request) {
+        JsonNode body = ControlCalls.json(request);
+        Long nowMs = timeMs(body, "now");
+        Long sealMs = timeMs(body, "seal");
+        Long closeMs = timeMs(body, "close");
+        ClockMove.Progress load = load(body);
+        boolean moves = nowMs != null || sealMs != null;
+        if (closeMs != null ? moves : !moves && load == null) {
+            throw Parameters.bad(SHAPE);
+        }
+        ClockMove move = new ClockMove(nowMs, sealMs == null ? null : Math.floorDiv(sealMs, 1000), load);
+        return new Tickets(gateway)
+                .use(
+                        request,
+                        ticket -> closeMs == null
+                                ? gateway.moveClock(request.name(), move, ticket)
+                                        .thenApply(Reply::ok)
+                                : closeWindows(request.name(), StreamSchema.slideOf(closeMs), load, ticket));
+    }
+
+    /** Seals as far as each of the stream's tasks needs for its first result that holds a slide. */
+    private CompletableFuture<Reply> closeWindows(
+            String stream, long slide, ClockMove.@Nullable Progress load, Ticket ticket) {
+        return gateway.manifest().thenCompose(manifest -> {
+            long windowEnd = manifest.tasks().stream()
+                    .filter(task -> task.stream().equals(stream))
+                    .mapToLong(task -> task.plan().resultAfter(slide - 1))
+                    .max()
+                    .orElse(slide);
+            return gateway.moveClock(stream, new ClockMove(null, windowEnd, load), ticket)
+                    .thenApply(state ->
+                            Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));
+        });
+    }
+
+    private static @Nullable Long timeMs(JsonNode body, String field) {
+        if (!body.has(field)) {
+            return null;
+        } else if (!body.path(field).isNumber()) {
+            throw Parameters.bad(SHAPE);
+        }
+        BigDecimal seconds = body.path(field).decimalValue();
+        // A manual clock cannot be put back, so milliseconds sent by mistake must not pass for seconds.
+        if (seconds.abs().compareTo(MAX_SECONDS) >= 0 || Math.abs(seconds.scale()) > MAX_DECIMALS) {
+            throw Parameters.bad(field + " must be in epoch seconds, before the year 10000, not " + seconds);
+        }
+        return seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
+    }
+
+    private static ClockMove.@Nullable Progress load(JsonNode body) {
+        if (!body.has("load")) {
+            return null;
+        }
+        JsonNode id = body.path("load").path("id");
+        JsonNode position = body.path("load").path("position");
+        if (!isLong(id) || !isLong(position)) {
+            throw Parameters.bad("load must be {\"id\": N, \"position\": N}, with whole numbers of 64 bits");
+        }
+        return new ClockMove.Progress(id.longValue(), position.longValue());
+    }
+
+    private static boolean isLong(JsonNode number) {
+        return number.isIntegralNumber() && number.canConvertToLong();
+    }
+}
