@@ -16,7 +16,7 @@
       <groupId>io.surety</groupId>
       <artifactId>surety-client</artifactId>
     </dependency>
-    <!-- Only for its text package, so that a record is read as a request is. The next three are what that uses. -->
+    <!-- Only for its text package, so that a record is read as a request is. The next four are what that uses. -->
     <dependency>
       <groupId>io.surety</groupId>
       <artifactId>surety-server</artifactId>
@@ -34,6 +34,10 @@
     <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
