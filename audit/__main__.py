@@ -62,8 +62,7 @@ def _plan(options: argparse.Namespace, script: str, seed: int, kinds: list[str])
 
 def _play(options: argparse.Namespace, plans: list[Plan]) -> list[Report]:
     if reason := why_unavailable():
-        print(f"Skipping the fault suite: {reason}.\n0 passed, 0 failed, 1 skipped")
-        sys.exit(0)
+        sys.exit(f"The audit cannot run: {reason}.")
     _need_paho_if(any(plan.wide or plan.script == "catalog" for plan in plans))
     print(f"seeds {plans[0].seed} to {plans[-1].seed}, with records and logs in {options.out}", flush=True)
     return run_all(plans, options.parallel, options.clock_error)
