@@ -24,7 +24,6 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.history.Witness;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.LoadMeter;
@@ -43,7 +42,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +52,7 @@ final class Member {
     private static final long COMPILING_MS = 25_000;
 
     private static final long WARM_UP_POLL_MS = 250;
+    private static final long CATCH_UP_POLL_MS = 500;
 
     private final Formation formation;
     private final NodeAddress address;
@@ -95,7 +94,7 @@ final class Member {
             return NodeReport.make(
                     platform,
                     witness.report(),
-                    control.storedEra(),
+                    control.joining()::noted,
                     services.guards().causes(),
                     replicas.health().load(controlReplica),
                     feeds);
@@ -106,7 +105,7 @@ final class Member {
         this.gathers = Gathers.host(services);
         formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
-        control.start(address, this::placeControlReplica);
+        control.start(this::placeControlReplica);
         links.consensus().setWarm(false);
         platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }
@@ -157,11 +156,23 @@ final class Member {
         });
     }
 
+    /** It asks twice, since a replica that has only just been placed has yet to find what it lacks. */
+    private void awaitCatchUp(boolean wasWhole) {
+        Loop loop = services.links().platform().mainLoop();
+        loop.when(waitingFor(_ -> {}), reasons -> {
+            if (reasons.isEmpty() && wasWhole) {
+                loop.when(services.feeds().secure(), _ -> control().joining().caughtUp());
+            } else {
+                loop.schedule(CATCH_UP_POLL_MS, () -> awaitCatchUp(reasons.isEmpty()));
+            }
+        });
+    }
+
     private CompletableFuture<List<String>> waitingFor(Consumer<String> onShortage) {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
-                Stream.of(services.control().waitingFor(), services.control().vettingWaitsFor(), replicas.obstacle())
+                Stream.of(services.control().waitingFor(), services.control().votingWaitsFor())
                         .filter(Objects::nonNull)
                         .toList()));
         ControlReplica replica = controlReplica;
@@ -186,27 +197,21 @@ final class Member {
         }
         if (!sweptDisk) {
             sweptDisk = true;
-            sweep(state.map());
+            sweep();
+            awaitCatchUp(false);
         }
     }
 
     /** Deletes what was deleted, or moved away, while this node was down. */
-    private void sweep(ClusterMap joinedAt) {
+    private void sweep() {
         ControlView control = services.control();
-        List<String> strays = control.strays();
-        services.links()
-                .consensus()
-                .deleteUnopenedBut(group -> strays.contains(group) || joinedAt.isOfAnotherHistory(group));
-        Predicate<String> spared =
-                feed -> (!strays.isEmpty() && FeedId.isOfPartition(feed)) || joinedAt.isOfAnotherHistory(feed);
+        services.links().consensus().deleteUnopened();
         services.links().platform().controlLoop().execute(() -> {
             ClusterMap map = control.map();
             services.feeds()
-                    .deleteAllBut(
-                            map.feeds().stream()
-                                    .filter(feed -> map.hostsOf(feed).contains(address.id()))
-                                    .toList(),
-                            spared);
+                    .deleteAllBut(map.feeds().stream()
+                            .filter(feed -> map.hostsOf(feed).contains(address.id()))
+                            .toList());
         });
     }
 
@@ -223,7 +228,7 @@ final class Member {
                     services.meter().ordered(services.links().platform().controlLoop()),
                     formation.identity(),
                     services.feeds(),
-                    services.control()::takeOrderedRemovals,
+                    services.control(),
                     replica -> new Roots(services, replica, replanner, witness.absences()));
         } else if (!wanted && controlReplica != null && services.control().joined()) {
             controlReplica.delete();

@@ -16,10 +16,6 @@ final class Admissions {
     /** A newcomer that never answers holds up the next wave for this long. */
     private static final long GIVE_UP_MS = 15_000;
 
-    /** Time for the other replicas to elect leaders, and for a survey to see that. */
-    private static final long DOUBT_MS = 10_000;
-
-    private final Map<String, Long> doubtedSinceMs = new HashMap<>();
     private final Map<String, Long> admittedAtMs = new HashMap<>();
     private final Map<String, NodeAddress> lastAsked = new HashMap<>();
 
@@ -31,15 +27,6 @@ final class Admissions {
     NodeAddress whereNow(NodeAddress listed) {
         NodeAddress asked = lastAsked.getOrDefault(listed.id(), listed);
         return asked.generation() > listed.generation() ? asked : listed;
-    }
-
-    /** Whether a process has waited long enough for the cluster to show that it does without its directory. */
-    boolean hasOutlastedDoubt(NodeAddress member, long nowMs) {
-        NodeAddress last = lastAsked.put(member.id(), member);
-        if (!member.equals(last)) {
-            doubtedSinceMs.remove(member.id());
-        }
-        return nowMs - doubtedSinceMs.computeIfAbsent(member.id(), _ -> nowMs) >= DOUBT_MS;
     }
 
     /** Whether a node may join now. One at a time always may, so that a cluster with a node down can be repaired. */

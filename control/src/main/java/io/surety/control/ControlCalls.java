@@ -3,7 +3,6 @@ package io.surety.control;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClusterStatus;
-import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Request;
 import io.surety.control.history.History;
@@ -13,23 +12,10 @@ import io.surety.platform.Network;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of the controller. */
 public final class ControlCalls {
     public static final String GROUP = "control";
-
-    /** The answer to a join from a directory that is superseded, and that the cluster can do without. */
-    static final long SET_ASIDE = -1;
-
-    /** The same, while the cluster is not known to do without it. */
-    static final long STAY_OUT = -2;
-
-    /** The answer to a node that takes itself for new, and has joined before. */
-    static final long NOT_NEW = -3;
-
-    /** @param logs the groups of which the directory has a log */
-    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess, List<String> logs) {}
 
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}
@@ -66,7 +52,6 @@ public final class ControlCalls {
             SortedMap<String, Double> busy) {}
 
     // Each of these replies with a version of the control state that includes the change.
-    static final Method<Join, Long> JOIN = edit("join", Codec.json(Join.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_SESSIONS = edit("place-sessions", Codec.BOOLEAN);

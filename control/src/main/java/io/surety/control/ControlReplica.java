@@ -11,6 +11,7 @@ import io.surety.control.catalog.Partitioning;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.history.History;
+import io.surety.control.lineage.JoinCalls;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
@@ -26,7 +27,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ public final class ControlReplica {
     private final ControlMachine machine;
     private final Group<Boolean> group;
     private final Function<ControlReplica, TaskRoots> rootsFactory;
-    private final Supplier<List<ControlCalls.Remove>> orderedRemovals;
+    private final ControlView view;
     private @Nullable Controller controller;
     private long ledTerm;
     private long ledSinceMs;
@@ -62,12 +62,12 @@ public final class ControlReplica {
             WorkerLoop loop,
             Identity identity,
             FeedStore store,
-            Supplier<List<ControlCalls.Remove>> orderedRemovals,
+            ControlView view,
             Function<ControlReplica, TaskRoots> rootsFactory) {
         this.links = links;
         this.loop = loop;
         this.rootsFactory = rootsFactory;
-        this.orderedRemovals = orderedRemovals;
+        this.view = view;
         this.watchers = new Waiters(loop);
         this.held = new HeldSlides(links.platform().clock());
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
@@ -161,7 +161,7 @@ public final class ControlReplica {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
-        office.serve(ControlCalls.JOIN, request -> controller().join(request));
+        office.serve(JoinCalls.JOIN, request -> controller().join(request));
         office.serve(
                 ControlCalls.CHECK_REMOVAL,
                 node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
@@ -241,7 +241,7 @@ public final class ControlReplica {
             ledTerm = term;
             ledSinceMs = links.platform().clock().monotonicMs();
             controller = new Controller(links, this, rootsFactory.apply(this));
-            controller.start(orderedRemovals.get());
+            controller.start(view.takeOrderedRemovals(), view.excusesAController());
         }
     }
 

@@ -3,13 +3,15 @@ package io.surety.control;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Resumption;
+import io.surety.control.lineage.JoinCalls;
+import io.surety.control.lineage.Joining;
 import io.surety.dataflow.feed.FeedDirectory;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.Async;
 import io.surety.mesh.CatalogLease;
 import io.surety.mesh.Formation;
-import io.surety.mesh.Generation;
 import io.surety.mesh.Identity;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
@@ -22,12 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This node's copy of the control state, and its line to the controller. Any loop may call. */
-public final class ControlView implements FeedDirectory {
-    private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
+public final class ControlView implements FeedDirectory, Joining.Control {
     public static final long PATIENCE_MS = 5_000;
     private static final long CURRENT_PATIENCE_MS = 1_000;
 
@@ -36,13 +35,9 @@ public final class ControlView implements FeedDirectory {
 
     private static final long PEEK_PERIOD_MS = 1_000;
     private static final long PEEK_GAP_PER_NODE_MS = 50;
-    private static final long JOIN_GAP_PER_NODE_MS = 3;
-    private static final long JOIN_POLL_MS = 20;
 
     /** For the answer to a removal to leave the nodes that it stops. */
     private static final long LAST_REPLY_MS = 300;
-
-    private static final String WAITING_TO_JOIN = "waiting for the controller";
 
     private final Links links;
     private final Loop loop;
@@ -53,15 +48,7 @@ public final class ControlView implements FeedDirectory {
     private final StateTree tree;
     private final Uplink uplink;
     private final Removals removals;
-    private final ProvenanceFile provenance;
-    private final Vetting vetting;
-
-    /**
-     * Whether this node had never joined, so that no other directory of its can have held a part that was made in an era.
-     * A seed may be out of date, so the controller has the last word.
-     */
-    private boolean firstProcess;
-
+    private final Joining joining;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
@@ -70,7 +57,6 @@ public final class ControlView implements FeedDirectory {
     private volatile ControlState state;
 
     private volatile long joinVersion = Long.MAX_VALUE;
-    private volatile String joinObstacle = WAITING_TO_JOIN;
 
     /** Called on the main loop. */
     public ControlView(Links links, Formation formation) {
@@ -90,10 +76,7 @@ public final class ControlView implements FeedDirectory {
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         this.removals = new Removals(links, formation, this);
-        this.firstProcess = formation.identity().nodes().stream()
-                .noneMatch(node -> node.id().equals(links.self()) && node.generation() != 0);
-        this.provenance = new ProvenanceFile(links.platform(), links.self(), formation.isOfEarlierRelease());
-        this.vetting = new Vetting(links, formation, this, provenance, this::isGivenUpByControl);
+        this.joining = new Joining(links, formation, this);
     }
 
     /** The listener runs on the main loop, at every new state from the one that this run joined at. */
@@ -102,14 +85,14 @@ public final class ControlView implements FeedDirectory {
     }
 
     /** The task runs once {@link #mayHostControl} has become true, unless a join came first */
-    public void start(NodeAddress self, Runnable whenVetted) {
-        vetting.start(whenVetted);
-        loop.schedule(links.platform().random().nextLong(joinGapMs()), () -> join(self));
+    public void start(Runnable whenItMay) {
+        joining.start(whenItMay);
         watch();
         heardAtMs = links.platform().clock().monotonicMs();
         peekIfUnheard();
     }
 
+    @Override
     public ControlState state() {
         return state;
     }
@@ -129,6 +112,7 @@ public final class ControlView implements FeedDirectory {
     }
 
     /** Whether the state is at least as new as anything that an earlier run of this node can have seen. */
+    @Override
     public boolean joined() {
         return state.version() >= joinVersion;
     }
@@ -140,27 +124,22 @@ public final class ControlView implements FeedDirectory {
 
     /** Whether this directory has been in use since before a version. Called on the main loop. */
     public boolean predates(long version) {
-        return version > provenance.firstVersion();
+        return joining.predates(version);
     }
 
-    /** See {@link ProvenanceFile#storedEra}. */
-    public long storedEra() {
-        return provenance.storedEra();
-    }
-
-    /** The groups whose logs this directory has from another history. Called on the main loop. */
-    public List<String> strays() {
-        return provenance.strays();
+    /** Used on the main loop. */
+    public Joining joining() {
+        return joining;
     }
 
     /** Whether this directory is known not to be from a history that was given up. Called on the main loop. */
     public boolean mayHostControl() {
-        return joined() || vetting.passed();
+        return joined() || joining.mayVote();
     }
 
     /** Why it is not, at a control node. Called on the main loop. */
-    public @Nullable String vettingWaitsFor() {
-        return joined() ? null : vetting.waitingFor();
+    public @Nullable String votingWaitsFor() {
+        return joined() ? null : joining.votingWaitsFor();
     }
 
     public @Nullable String waitingFor() {
@@ -169,7 +148,7 @@ public final class ControlView implements FeedDirectory {
         }
         return joined()
                 ? null
-                : Objects.requireNonNullElse(links.peers().generation().refusal(), joinObstacle);
+                : Objects.requireNonNullElse(links.peers().generation().refusal(), joining.obstacle());
     }
 
     @Override
@@ -196,7 +175,7 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public long sharedThrough(FeedId feed) {
-        return provenance.sharedThrough(feed.owner());
+        return joining.sharedThrough(feed.owner());
     }
 
     @Override
@@ -255,7 +234,12 @@ public final class ControlView implements FeedDirectory {
 
     /** Whether this run began on a directory that had never joined. */
     boolean startedEmpty() {
-        return provenance.found() == null;
+        return joining.startedEmpty();
+    }
+
+    /** Whether the control group has been told to go on without one of its nodes. */
+    public boolean excusesAController() {
+        return controllers().stream().anyMatch(removals::isExcused);
     }
 
     /** The removals for whose sake this node may have been elected. Each is given once. */
@@ -267,7 +251,8 @@ public final class ControlView implements FeedDirectory {
         return await("the controller's state", current -> current.version() >= version);
     }
 
-    private boolean isGivenUpByControl(String node) {
+    @Override
+    public boolean isGivenUpByControl(String node) {
         return formation.identity().removed().contains(node) || removals.isExcused(node);
     }
 
@@ -275,75 +260,22 @@ public final class ControlView implements FeedDirectory {
         return feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS;
     }
 
-    private void join(NodeAddress self) {
-        Generation generation = links.peers().generation();
-        boolean stored = provenance.store(generation.value());
-        if (!generation.store() || !stored || !mayTakeOver(self)) {
-            loop.schedule(JOIN_POLL_MS, () -> join(self));
-            return;
-        }
-        long gapMs = joinGapMs();
-        long asking = generation.value();
-        Async.when(
-                loop,
-                ask(
-                        ControlCalls.JOIN,
-                        new ControlCalls.Join(self.withGeneration(asking), vetting.toBeJudged(), firstProcess, logs()),
-                        PATIENCE_MS),
-                version -> {
-                    if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
-                        boolean emptied = vetting.refused(version == ControlCalls.SET_ASIDE);
-                        joinObstacle = emptied ? WAITING_TO_JOIN : Vetting.SUPERSEDED;
-                        loop.schedule(emptied ? 0 : Vetting.RETRY_MS, () -> join(self));
-                        return;
-                    }
-                    firstProcess &= version != ControlCalls.NOT_NEW;
-                    if (version == ControlCalls.NOT_NEW || generation.value() != asking) {
-                        join(self);
-                        return;
-                    }
-                    generation.join();
-                    joinVersion = version;
-                    changed();
-                },
-                refusal -> {
-                    if (!refusal.code().retryable()) {
-                        LOG.error("cannot join the cluster: {}", refusal.detail());
-                    }
-                    joinObstacle = WAITING_TO_JOIN + ": " + refusal.detail();
-                    loop.schedule(refusal.code().retryable() ? Math.max(50, gapMs) : PATIENCE_MS, () -> join(self));
-                });
+    /** A directory of a history that was given up may take the controller for removed, so every other attempt goes round it. */
+    @Override
+    public CompletableFuture<JoinCalls.Reply> askToJoin(JoinCalls.Request request, int failures) {
+        List<String> nearby = links.peers().nearby();
+        return failures % 2 == 0
+                        || nearby.isEmpty()
+                        || formation.identity().removed().isEmpty()
+                ? ask(JoinCalls.JOIN, request, PATIENCE_MS)
+                : uplink.askThrough(
+                        nearby.get(failures / 2 % nearby.size()), JoinCalls.JOIN, request, CURRENT_PATIENCE_MS);
     }
 
-    /**
-     * The process at this node's last address may still be running beyond a cut. Both would count towards a majority, so
-     * this one waits until the other cannot have one.
-     */
-    private boolean mayTakeOver(NodeAddress self) {
-        List<NodeAddress> nodes = formation.identity().nodes();
-        if (!formation.identity().hasMoved(self)) {
-            return true;
-        }
-        long accepting = nodes.stream()
-                .filter(node -> !node.id().equals(self.id()) && links.peers().reachable(node.id()))
-                .count();
-        boolean accepted = 2 * accepting >= nodes.size();
-        joinObstacle = accepted
-                ? WAITING_TO_JOIN
-                : "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
-        return accepted;
-    }
-
-    /** The groups of partitions and kept messages of which this directory has a log, until it has joined. */
-    private List<String> logs() {
-        return links.consensus().unopenedLogs().stream()
-                .filter(group -> !group.equals(ControlCalls.GROUP))
-                .toList();
-    }
-
-    /** When all nodes start at once, this spreads their attempts. */
-    private long joinGapMs() {
-        return JOIN_GAP_PER_NODE_MS * Math.max(1, formation.identity().nodes().size());
+    @Override
+    public void admittedAt(long version) {
+        joinVersion = version;
+        changed();
     }
 
     private void watch() {
@@ -408,7 +340,9 @@ public final class ControlView implements FeedDirectory {
 
     private void adopt(ControlState.Update update) {
         if (!halting && update.version() > state.version()) {
-            if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
+            if (joined()
+                    && update.map() != null
+                    && Resumption.lacks(update.map(), Resumption.lastOf(map()), state.version())) {
                 haltKnowing(update.map().removed());
                 return;
             }
@@ -438,16 +372,10 @@ public final class ControlView implements FeedDirectory {
             Identity identity = formation.identity();
             if (!followed) {
                 followed = true;
-                provenance.join(
-                        map,
-                        firstProcess && !map.eras().isEmpty()
-                                ? map.eras().getFirst().afterVersion()
-                                : joinVersion,
-                        logs());
                 // This state is current. Other removals than its own may be from a history that was given up.
                 identity = identity.withoutRemovals();
             }
-            provenance.follow(state);
+            joining.follow(state);
             loop.when(
                     formation.update(identity.at(
                             state.version(), map.nodes(), map.control().hosts(), map.removed())),

@@ -7,10 +7,11 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.NodeSize;
-import io.surety.control.catalog.Partitioning;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.Request;
 import io.surety.control.catalog.UserEdits;
+import io.surety.control.lineage.Doorkeeper;
+import io.surety.control.lineage.JoinCalls;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
@@ -56,6 +57,7 @@ final class Controller {
     private final Steward steward = new Steward();
     private final TaskStops stops = new TaskStops();
     private final Admissions admissions = new Admissions();
+    private final Doorkeeper doorkeeper = new Doorkeeper(this::runsWithout, admissions::whereNow);
     private final SharedCommits joins;
     private final SharedCommits barriers;
     private @Nullable Survey survey;
@@ -65,6 +67,7 @@ final class Controller {
     /** The least version that the last change of a definition can have. */
     private long redefinedAt = -1;
 
+    private boolean electedWithoutANode;
     private boolean stopped;
 
     Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
@@ -82,7 +85,8 @@ final class Controller {
     }
 
     /** Its election may have rested on these removals, so they are its first commits. */
-    void start(List<ControlCalls.Remove> ordered) {
+    void start(List<ControlCalls.Remove> ordered, boolean withoutANode) {
+        electedWithoutANode = withoutANode;
         ordered.forEach(order -> Async.when(loop, remove(order), _ -> {}, _ -> {}));
         marksVersion = replica.state().version();
         stateChanged();
@@ -168,31 +172,19 @@ final class Controller {
         });
     }
 
-    CompletableFuture<Long> join(ControlCalls.Join request) {
+    CompletableFuture<JoinCalls.Reply> join(JoinCalls.Request request) {
         NodeAddress node = request.node();
         ClusterMap map = replica.state().map();
-        Provenance directory = request.directory();
-        if (directory != null && map.node(node.id()).isEmpty() && isEraDue()) {
-            // Only the era shows whether this node was added in a history that has been given up.
-            return Async.unavailable("the controller has only just started");
+        JoinCalls.Reply checked = doorkeeper.check(request, map);
+        if (checked.verdict() != JoinCalls.Verdict.GO_ON) {
+            // A deposed controller must not turn a directory away.
+            return Async.map(
+                    loop,
+                    joins.add(_ -> {}, map.nodes().size()),
+                    _ -> doorkeeper.check(request, replica.state().map()));
         }
-        if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
-            boolean spare = survey != null && survey.runsWithout(node.id(), map);
-            if (spare || directory.isOlderThan(map.eras())) {
-                return CompletableFuture.completedFuture(ControlCalls.SET_ASIDE);
-            }
-            if (directory.isDated()) {
-                return CompletableFuture.completedFuture(ControlCalls.STAY_OUT);
-            }
-            // One of an earlier release may as well be the only copy, whose node has once booted without it.
-            if (!admissions.hasOutlastedDoubt(node, links.platform().clock().monotonicMs())) {
-                return Async.unavailable(
-                        "this node has run on another directory since an earlier release wrote this one");
-            }
-        }
-        long listed = map.node(node.id()).map(NodeAddress::generation).orElse(0L);
-        if (request.firstProcess() && listed != 0 && listed != node.generation()) {
-            return CompletableFuture.completedFuture(ControlCalls.NOT_NEW);
+        if (request.offer() == null) {
+            return CompletableFuture.completedFuture(checked);
         }
         List<String> members = map.nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(
@@ -205,12 +197,9 @@ final class Controller {
         if (members.contains(node.id())) {
             admissions.noteAsked(node);
         }
-        return joins.add(
-                draft -> {
-                    NodeEdits.admit(draft, node, admissions::whereNow);
-                    Partitioning.reserveNumbers(draft, request.logs());
-                },
-                members.size());
+        List<JoinCalls.Reply> reply = new ArrayList<>();
+        return joins.add(draft -> reply.add(doorkeeper.admit(request, draft)), members.size())
+                .thenApply(_ -> reply.getFirst());
     }
 
     /** Completes with a version that was committed after this call. */
@@ -263,18 +252,22 @@ final class Controller {
 
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
-        if (isEraDue()) {
-            draft.beginEra(links.peers().generation().value());
+        if (isResumptionDue()) {
+            draft.resume(links.peers().generation().value(), electedWithoutANode);
         }
         return draft;
     }
 
     /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
-    private boolean isEraDue() {
+    private boolean isResumptionDue() {
         ClusterMap map = replica.state().map();
         long generation = links.peers().generation().value();
         return map.node(links.self()).map(NodeAddress::generation).orElse(0L) != generation
-                && map.eras().stream().noneMatch(era -> era.id() == generation);
+                && map.resumptions().stream().noneMatch(made -> made.token().random() == generation);
+    }
+
+    private boolean runsWithout(String node, ClusterMap map) {
+        return survey != null && survey.runsWithout(node, map);
     }
 
     private void steer() {
@@ -323,7 +316,7 @@ final class Controller {
         long nowMs = links.platform().clock().monotonicMs();
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         taken.forgetRestarted(draft.map());
-        taken.doubtOtherEras(draft.map());
+        taken.doubtThoseBehind(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
         DiskPressure.review(draft, taken);
         replica.held().forgetOld();

@@ -3,7 +3,7 @@ package io.surety.control;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ClusterMap;
-import io.surety.control.catalog.JoinEntry;
+import io.surety.control.catalog.Enrolment;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -22,7 +22,7 @@ import java.util.function.Function;
 record MapPatch(
         ClusterMap rest,
         ListPatch<NodeAddress> nodes,
-        ListPatch<JoinEntry> joins,
+        ListPatch<Enrolment> enrolments,
         SortedMap<Long, ListPatch<PartitionEntry>> partitions,
         ListPatch<TaskEntry> tasks,
         ListPatch<ClusterStatus.Decision> decisions) {
@@ -34,7 +34,7 @@ record MapPatch(
         return new MapPatch(
                 with(after, List.of(), List.of(), _ -> List.of(), List.of(), List.of()),
                 ListPatch.between(before.nodes(), after.nodes()),
-                ListPatch.between(before.joins(), after.joins()),
+                ListPatch.between(before.enrolments(), after.enrolments()),
                 partitions,
                 ListPatch.between(before.tasks(), after.tasks()),
                 ListPatch.between(before.decisions(), after.decisions()));
@@ -44,7 +44,7 @@ record MapPatch(
         return with(
                 rest,
                 nodes.applyTo(before.nodes()),
-                joins.applyTo(before.joins()),
+                enrolments.applyTo(before.enrolments()),
                 id -> Objects.requireNonNull(partitions.get(id)).applyTo(partitionsOf(before, id)),
                 tasks.applyTo(before.tasks()),
                 decisions.applyTo(before.decisions()));
@@ -57,7 +57,7 @@ record MapPatch(
     private static ClusterMap with(
             ClusterMap map,
             List<NodeAddress> nodes,
-            List<JoinEntry> joins,
+            List<Enrolment> enrolments,
             Function<Long, List<PartitionEntry>> partitionsByStream,
             List<TaskEntry> tasks,
             List<ClusterStatus.Decision> decisions) {
@@ -66,7 +66,7 @@ record MapPatch(
                 map.lastId(),
                 map.singleMachine(),
                 nodes,
-                joins,
+                enrolments,
                 map.removed(),
                 map.draining(),
                 map.overload(),
@@ -80,7 +80,7 @@ record MapPatch(
                 map.stopped(),
                 map.pushedBack(),
                 map.history(),
-                map.eras(),
+                map.resumptions(),
                 decisions,
                 map.backups());
     }

@@ -14,18 +14,17 @@ import io.surety.platform.Platform;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part of a survey.
  *
- * @param storedEra the id of the latest era that its directory is known to have been in
  * @param stopped the exceptions that have stopped work there, by the id of its task or counts
  * @param holdings null if it could not force its feeds in time
  */
 public record NodeReport(
         NodeRun run,
-        long storedEra,
         long heapBytes,
         SortedMap<Long, String> stopped,
         NodeLoad load,
@@ -49,7 +48,7 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
-                        STOPPED.write(out.putLong(report.storedEra).putVarint(report.heapBytes), report.stopped);
+                        STOPPED.write(out.putVarint(report.heapBytes), report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -57,17 +56,16 @@ public record NodeReport(
                     },
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
-                            in.getLong(),
                             in.getVarint(),
                             STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
                             in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
-    /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
+    /** The load comes first, so that a replica which says that it is whole has then been forced to disk, like the version that it names. */
     public static CompletableFuture<NodeReport> make(
             Platform platform,
             NodeRun run,
-            long storedEra,
+            Supplier<CompletableFuture<Boolean>> mapIsNoted,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
             FeedStore feeds) {
@@ -77,13 +75,12 @@ public record NodeReport(
                 load,
                 measured -> Async.map(
                         loop,
-                        feeds.secure(),
-                        held -> new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, held)));
+                        Async.then(loop, mapIsNoted.get(), _ -> feeds.secure()),
+                        held -> new NodeReport(run, platform.heapBytes(), stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(
                 loop,
                 load,
-                measured -> Async.orElse(
-                        inTime, new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, null)));
+                measured -> Async.orElse(inTime, new NodeReport(run, platform.heapBytes(), stopped, measured, null)));
     }
 }

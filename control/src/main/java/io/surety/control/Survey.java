@@ -2,7 +2,6 @@ package io.surety.control;
 
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ClusterMap;
-import io.surety.control.catalog.Era;
 import io.surety.control.catalog.NodeSize;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
@@ -40,7 +39,6 @@ final class Survey {
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
-    private final Map<String, Long> storedEras = new HashMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
@@ -62,7 +60,6 @@ final class Survey {
 
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
-        storedEras.put(node, report.storedEra());
         stopped.putAll(report.stopped());
         sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
         busy.put(node, report.load().busy());
@@ -86,13 +83,16 @@ final class Survey {
                 .forEach(node -> holdings.values().forEach(held -> held.remove(node.id())));
     }
 
-    /** A directory that has yet to note the present era would cut its counts and rows back to that era's start at a restart. */
-    void doubtOtherEras(ClusterMap current) {
-        Long era = Era.lastIdOf(current.eras());
-        holdings.forEach(
-                (feed, held) -> held.replaceAll((node, holding) -> feed.isDerived() && !era.equals(storedEras.get(node))
-                        ? new Holding(feed, Long.MIN_VALUE, holding.whole())
-                        : holding));
+    /** A node that has yet to hear of the last resumption would cut its counts and rows back to its marks at a restart. */
+    void doubtThoseBehind(ClusterMap current) {
+        long resumedAfter = current.resumptions().isEmpty()
+                ? 0
+                : current.resumptions().getLast().afterVersion();
+        Set<String> behind = new HashSet<>(loads.keySet());
+        behind.removeIf(node -> Objects.requireNonNull(loads.get(node)).version() > resumedAfter);
+        holdings.forEach((feed, held) -> held.replaceAll((node, holding) -> feed.isDerived() && behind.contains(node)
+                ? new Holding(feed, Long.MIN_VALUE, holding.whole())
+                : holding));
     }
 
     /** How busy each node was, even one that was too busy to say more in time. */

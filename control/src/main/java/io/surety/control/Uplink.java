@@ -66,6 +66,12 @@ final class Uplink {
                 method.reply()::decode);
     }
 
+    /** The same, through a given node. */
+    <Q, A> CompletableFuture<A> askThrough(String node, Method<Q, A> method, Q request, long patienceMs) {
+        Errand errand = new Errand(method.name(), method.request().encode(request), 0, patienceMs, 1);
+        return Async.map(loop, links.rpc().call(node, UP, errand), method.reply()::decode);
+    }
+
     private CompletableFuture<byte[]> share(Errand errand) {
         if (report == null
                 || nowMs() - report.askedAtMs > REPORT_KEPT_MS

@@ -29,7 +29,7 @@ public final class Formation {
     private static final String FILE = "identity";
 
     /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
     private static final Codec<Identity> CODEC = Codec.json(Identity.class);
@@ -48,14 +48,14 @@ public final class Formation {
     private final List<String> seeds;
     private final Founding founding;
     private final List<Consumer<Identity>> listeners = new ArrayList<>();
+    private final CompletableFuture<Boolean> upgraded = new CompletableFuture<>();
     private int nextSeed;
     private long periods;
     private long nextSeedPeriod;
     private byte[] encoded = {};
     private boolean invited;
     private boolean withheld;
-    private boolean vetted;
-    private @Nullable Identity found;
+    private boolean remembers;
     private boolean ofEarlierRelease;
     private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
@@ -87,9 +87,10 @@ public final class Formation {
                         + messenger.self().id());
             }
             Identity read = CODEC.decode(in.getRaw(in.remaining()));
-            ofEarlierRelease = stored.version() == OLDEST_FORMAT_VERSION;
-            Identity last = ofEarlierRelease ? read.undated() : read;
-            found = last;
+            ofEarlierRelease = stored.version() < FORMAT_VERSION;
+            lastWrite = ofEarlierRelease ? upgraded : lastWrite;
+            Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
+            remembers = true;
             platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
         }
         // Nodes that were given one list of seeds start at different places in it.
@@ -105,6 +106,15 @@ public final class Formation {
     /** Whether an earlier release was the last to use this directory. */
     public boolean isOfEarlierRelease() {
         return ofEarlierRelease;
+    }
+
+    /** Says that the rest of such a directory has been brought up to date. Only then does this file say so. */
+    public void upgraded() {
+        upgraded.complete(true);
+    }
+
+    public NodeAddress self() {
+        return messenger.self();
     }
 
     /** Takes a changed identity at once, and completes when it is durable. */
@@ -129,15 +139,12 @@ public final class Formation {
         withheld = withhold;
     }
 
-    /** Says that the other control nodes have found no fault with this directory. */
-    public void setVetted() {
-        vetted = true;
-    }
-
-    /** Whether this process started on a directory that had not heard of a node. */
-    public boolean isNewerThanDirectory(String node) {
-        return found != null
-                && found.nodes().stream().noneMatch(member -> member.id().equals(node));
+    /** Drops the generations, removals and version that this directory has from a history that may have been given up. */
+    public void forgetHistory() {
+        remembers = false;
+        withheld = false;
+        platform.mainLoop().when(update(identity().forgettingHistory(self().id())), _ -> {});
+        messenger.forgetFloors();
     }
 
     public void copyTo(String folder) {
@@ -239,7 +246,7 @@ public final class Formation {
                     out -> ADDRESSES.write(
                             out.putRaw(encoded, 0, encoded.length)
                                     .putBoolean(messenger.reliesOnMemory())
-                                    .putBoolean(vetted || messenger.generation().joined()),
+                                    .putBoolean(messenger.generation().joined()),
                             messenger.addressesHeard()));
         }
     }
@@ -247,7 +254,7 @@ public final class Formation {
     private void onAnswer(String from, ByteReader answer) {
         Identity theirs = CODEC.read(answer);
         boolean fromMemory = answer.getBoolean();
-        boolean checked = answer.getBoolean();
+        boolean joined = answer.getBoolean();
         SortedMap<String, String> addresses = ADDRESSES.read(answer);
         if (identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
@@ -255,8 +262,8 @@ public final class Formation {
             return;
         }
         // A node that was added after a backup would pass on the removals and moves that a restore is to give up.
-        Identity told = checked || !isNewerThanDirectory(from) ? theirs : theirs.membersOnly();
-        Identity known = identity == null ? theirs : identity.including(told);
+        Identity own = Objects.requireNonNullElse(identity, theirs);
+        Identity known = joined || !remembers || own.hasMember(from) ? own.including(theirs) : own;
         Map<String, String> trusted = new HashMap<>();
         if (!fromMemory) {
             theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));

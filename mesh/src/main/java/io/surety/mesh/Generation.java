@@ -59,7 +59,7 @@ public final class Generation {
         return last != null && platform.clock().monotonicMs() < last.untilMs ? last.reason : null;
     }
 
-    boolean joined() {
+    public boolean joined() {
         return joined;
     }
 
@@ -73,13 +73,20 @@ public final class Generation {
      * missed what that one voted for and acknowledged, and must stop.
      */
     void hearOf(long other, String address) {
-        if (other <= value) {
-            return;
-        }
-        if (joined || !startOver.getAsBoolean()) {
+        if (!raiseAbove(other)) {
             throw new DisplacedException(node, address);
         }
-        value = withRandomBits((other >> RANDOM_BITS) + 1);
+    }
+
+    /** The same, for news that may be from a history that was given up. Returns false where that would stop the process. */
+    boolean raiseAbove(long other) {
+        if (other > value) {
+            if (joined || !startOver.getAsBoolean()) {
+                return false;
+            }
+            value = withRandomBits((other >> RANDOM_BITS) + 1);
+        }
+        return true;
     }
 
     void refusedFor(String holderAddress) {

@@ -35,12 +35,17 @@ final class GenerationFile {
 
     /** Whether this generation, or a later one, has been forced to disk. If not, it soon will be. */
     boolean store(String node, long generation) {
-        if (forced.getOrDefault(node, 0L) >= generation) {
+        if (Math.min(forced.getOrDefault(node, 0L), wanted.getOrDefault(node, 0L)) >= generation) {
             return true;
         }
         wanted.merge(node, generation, Math::max);
         write();
         return false;
+    }
+
+    void forgetAllBut(String node) {
+        wanted.keySet().removeIf(other -> !other.equals(node));
+        write();
     }
 
     /** Runs a task once the write that is under way has ended, or never if too many are waiting. */

@@ -93,6 +93,10 @@ final class Holders {
         }
     }
 
+    void forgetFloors() {
+        holders.values().forEach(holder -> holder.floor = 0);
+    }
+
     void forgetUnheardAddresses() {
         holders.values().stream().filter(holder -> !holder.heard).forEach(holder -> holder.address = null);
     }

@@ -81,8 +81,12 @@ public record Identity(
         return nodes.stream().filter(node -> !doubted.contains(node.id())).toList();
     }
 
+    public boolean hasMember(String id) {
+        return nodes.stream().anyMatch(node -> node.id().equals(id));
+    }
+
     boolean lists(NodeAddress self) {
-        return idsOf(nodes).contains(self.id()) && !hasMoved(self);
+        return hasMember(self.id()) && !hasMoved(self);
     }
 
     /** Adds a committed state's controllers to a list that may be older or newer, as the group may need any of them. */
@@ -101,9 +105,12 @@ public record Identity(
         return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, List.of(), unconfirmed);
     }
 
-    /** What adds nothing but members to an identity that {@link #including(Identity) includes} it. */
-    Identity membersOnly() {
-        return new Identity(clusterId, singleMachine, founders, nodes, controllers, 0, List.of(), unconfirmed);
+    /** Keeps who the members are and where, and nothing that would prevail over what the others know. */
+    Identity forgettingHistory(String self) {
+        List<NodeAddress> members = nodes.stream()
+                .map(node -> node.id().equals(self) ? node : node.withGeneration(0))
+                .toList();
+        return new Identity(clusterId, singleMachine, founders, members, controllers, UNDATED, List.of(), unconfirmed);
     }
 
     /** Lists a member at another address. */

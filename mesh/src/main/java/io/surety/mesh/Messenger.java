@@ -136,6 +136,12 @@ public final class Messenger {
         }
     }
 
+    /** Forgets the other nodes' generations, as an empty directory has. */
+    void forgetFloors() {
+        holders.forgetFloors();
+        generations.forgetAllBut(self.id());
+    }
+
     /** Where this node is, and those that it has heard from. */
     SortedMap<String, String> addressesHeard() {
         SortedMap<String, String> addresses = holders.addressesHeard();
@@ -218,7 +224,7 @@ public final class Messenger {
         } else if (identity.clusterId() == envelope.clusterId()
                 && !identity.removed().contains(envelope.from())) {
             if (kind == Kind.NOT_THE_HOLDER) {
-                onNotTheHolder(in);
+                onNotTheHolder(envelope.joined(), in);
             } else {
                 admit(envelope, in);
             }
@@ -235,7 +241,9 @@ public final class Messenger {
     private void admit(Envelope envelope, ByteReader body) {
         Holders.Standing standing = holders.hear(envelope);
         if (standing != Holders.Standing.HOLDER) {
-            if (envelope.kind() == Kind.PING) {
+            if (standing == Holders.Standing.OUTRANKED && mayKnowBetter(envelope)) {
+                deliver(envelope, body);
+            } else if (envelope.kind() == Kind.PING) {
                 refuse(envelope, standing);
             }
             return;
@@ -250,6 +258,17 @@ public final class Messenger {
         } else {
             generations.afterWrite(() -> admit(envelope, body));
         }
+    }
+
+    /**
+     * Until its directory has been checked, this node's floors may be of a history that was given up, and only the nodes
+     * that they shut out can say so. It lets none of those vote.
+     */
+    private boolean mayKnowBetter(Envelope envelope) {
+        return !generation.joined()
+                && envelope.kind() != Kind.CONSENSUS
+                && envelope.joined()
+                && envelope.address().equals(holders.addressOf(envelope.from()));
     }
 
     private void refuse(Envelope ping, Holders.Standing standing) {
@@ -270,7 +289,8 @@ public final class Messenger {
                         .putBoolean(standing == Holders.Standing.LEFT_BEHIND));
     }
 
-    private void onNotTheHolder(ByteReader notice) {
+    /** Only a node that has joined can stop this process. Another's directory may be of a history that was given up. */
+    private void onNotTheHolder(boolean fromJoined, ByteReader notice) {
         long refused = notice.getLong();
         long floor = notice.getLong();
         String address = notice.getString();
@@ -283,7 +303,11 @@ public final class Messenger {
             if (floor < refused) {
                 generation.refusedFor(address);
             }
-            generation.hearOf(floor, address);
+            if (fromJoined) {
+                generation.hearOf(floor, address);
+            } else {
+                var _ = generation.raiseAbove(floor);
+            }
         }
     }
 

@@ -144,7 +144,7 @@ public final class Peers {
     }
 
     /** The neighbours and spares that answer. Safe on any loop. */
-    List<String> nearby() {
+    public List<String> nearby() {
         return candidates.stream().filter(this::reachable).toList();
     }
 

@@ -29,7 +29,9 @@ class AbandonedHistoryTest extends Restoring {
         List<SimulatedDisk.Copy> givenUp = giveUpAHistory();
         restartAllWith(givenUp, 1, 2);
 
-        assertStayOut(1, 2);
+        cluster.simulation().runFor(20_000);
+        assertRefuse("has gone back to", 1, 2);
+        assertNothingIsSetAside();
         stop(2);
         cluster.simulation().runFor(3_000);
         empty(1);
@@ -44,7 +46,8 @@ class AbandonedHistoryTest extends Restoring {
         start(1, 5);
         restartAllWith(giveUpAHistory(), node);
 
-        assertStayOut(node);
+        cluster.simulation().runFor(20_000);
+        assertRefuse("has gone back to", node);
         empty(node);
         assertGoesOn();
     }
@@ -69,7 +72,7 @@ class AbandonedHistoryTest extends Restoring {
     }
 
     @Test
-    void anOldCopyOfTheSameHistoryIsNotSetAside() {
+    void anOldCopyOfTheSameHistoryIsRefilledToo() {
         start(1, 3);
         send(0, 5, 1);
         SimulatedDisk.Copy old = backUp().getFirst();
@@ -78,7 +81,7 @@ class AbandonedHistoryTest extends Restoring {
         send(5, 8, 1);
         restore(0, old);
 
-        assertNothingIsSetAside();
+        assertThat(nodesThatHaveSetAside()).containsExactly(0);
         assertEveryNodeCountsLoadsOfOne(8);
     }
 
@@ -146,9 +149,9 @@ class AbandonedHistoryTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(20);
     }
 
-    /** It may be the node's real disk, which it has once booted without. */
+    /** Nothing tells it from a later backup, and the directory that the node ran on meanwhile had caught up. */
     @Test
-    void butNotUnlessTheOthersAreSeenToRunWithoutIt() {
+    void soIsARealDiskOfThatReleaseOnceItsNodeHasBeenRefilled() {
         start(1, 3);
         send(0, 2, 1);
         SimulatedDisk.Copy real = backUp().getFirst();
@@ -163,7 +166,7 @@ class AbandonedHistoryTest extends Restoring {
         });
         cluster.awaitServing();
 
-        assertNothingIsSetAside();
+        assertThat(nodesThatHaveSetAside()).containsExactly(0);
         assertEveryNodeCountsLoadsOfOne(2);
     }
 
@@ -175,13 +178,6 @@ class AbandonedHistoryTest extends Restoring {
 
         send(8, 10, 1);
         assertEveryNodeCountsLoadsOfOne(10);
-    }
-
-    private void assertStayOut(int... nodes) {
-        cluster.simulation().runFor(20_000);
-        for (int node : nodes) {
-            assertThat(cluster.status(node).reasons()).anyMatch(reason -> reason.contains("has gone back to"));
-        }
     }
 
     private void empty(int node) {

@@ -71,9 +71,10 @@ class AddedNodeTest extends Restoring {
     }
 
     @Test
-    void orIsRemoved() {
+    void orOneIsEmptiedAndTheOtherRemoved() {
         startBesideTwo(replaceTheThirdNodeAndStop());
         stop(0);
+        restartOn(emptyDisks(), 1);
         cluster.simulation().runFor(3_000);
         cluster.simulation().await(cluster.gateway(3).removeNode(cluster.id(0)));
 

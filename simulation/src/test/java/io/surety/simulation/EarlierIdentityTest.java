@@ -51,12 +51,12 @@ class EarlierIdentityTest {
 
     static void writeAsAnEarlierRelease(SimulatedCluster cluster, int node) {
         Disk disk = cluster.machine(node).boot().disk();
-        ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 2)));
+        ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 3)));
         String owner = in.getString();
         String json = new String(in.getBytes(), UTF_8).replaceAll("\"version\":\\d+,", "");
         byte[] content =
                 new ByteWriter().putString(owner).putBytes(json.getBytes(UTF_8)).toBytes();
-        disk.delete("provenance");
+        disk.delete("lineage");
         cluster.simulation().await(CheckedFile.write(disk, "identity", 1, content));
         cluster.machine(node).kill();
     }

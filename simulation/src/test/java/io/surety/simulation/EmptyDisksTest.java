@@ -33,7 +33,8 @@ class EmptyDisksTest extends Restoring {
 
         send(2, 4, 1);
         assertEveryNodeCountsLoadsOfOne(4);
-        assertNothingIsSetAside();
+        // The second had been refilled from the first by the time that its own disk came back.
+        assertThat(nodesThatHaveSetAside()).isSubsetOf(stale + 2);
     }
 
     /** The way on if both disks are gone for good. Only what those two held is lost. */

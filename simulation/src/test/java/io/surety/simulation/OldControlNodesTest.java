@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** The control nodes boot on old copies by mistake, beside nodes on their own disks, and then go back to their own. */
 class OldControlNodesTest extends Restoring {
+    private static final String GONE_BACK = "has gone back to";
+
     @Test
     void aStreamOutlivesOneBootOnCopiesFromBeforeIt() {
         cluster = new SimulatedCluster(1, 6);
@@ -16,11 +19,12 @@ class OldControlNodesTest extends Restoring {
         List<SimulatedDisk.Copy> old = backUp();
         start(cluster);
         save(1, 1);
-        for (List<SimulatedDisk.Copy> copies : List.of(old, backUp())) {
-            restartAllWith(copies, 0, 1, 2);
-            cluster.awaitServing();
-            cluster.simulation().runFor(5_000);
-        }
+        List<SimulatedDisk.Copy> real = backUp();
+        restartAllWith(old, 0, 1, 2);
+        cluster.simulation().runFor(10_000);
+        assertRefuse(GONE_BACK, 3, 4, 5);
+        restartAllWith(real, 0, 1, 2);
+        cluster.awaitServing();
 
         send(1, 5, 1);
         assertEveryNodeCountsLoadsOfOne(5);
@@ -32,7 +36,7 @@ class OldControlNodesTest extends Restoring {
         List<SimulatedDisk.Copy> real = backUp();
         restartAllWith(old, 0, 1, 2);
         cluster.simulation().runFor(20_000);
-        assertThat(allReasons()).anyMatch(reason -> reason.contains("its log, which none of"));
+        assertRefuse(GONE_BACK, 3, 4, 5, 6, 7, 8);
         restartAll(_ -> {});
         cluster.simulation().runFor(10_000);
 
@@ -54,33 +58,39 @@ class OldControlNodesTest extends Restoring {
 
     /** It would take the entries of that history for its own, or overwrite them. */
     @Test
-    void norIsItsLogOpenedWhenTheOldMapMovesItAgain() {
+    void norCanTheOldMapMoveItAgain() {
         List<SimulatedDisk.Copy> old = backUpAndMove();
         List<SimulatedDisk.Copy> real = backUp();
         restartAllWith(old, 0, 1, 2);
         cluster.simulation().runFor(10_000);
         stop(4);
         cluster.simulation().runFor(3_000);
-        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(4)));
+        assertThatThrownBy(() -> cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(4))))
+                .hasMessageContaining("was not removed");
         cluster.simulation().runFor(20_000);
-        assertThat(allReasons()).anyMatch(reason -> reason.contains("which has another copy"));
+        assertRefuse(GONE_BACK, 6, 7, 8);
 
         assertIsWholeAfterGoingBackTo(real);
     }
 
-    /** As after a restore from copies that were made in turn. The other nodes keep the logs of the first split's children. */
+    /** As after a restore from copies that were made in turn. The other nodes have the logs of the first split's children. */
     @Test
-    void aSplitThatIsMadeAgainTakesOtherNumbers() {
-        start(new SimulatedCluster(1, 6), withPartitions(1));
+    void aSplitIsMadeAgainOnceTheFirstOnesChildrenAreGivenUp() {
+        start(new SimulatedCluster(1, 6), withoutTasks(withPartitions(1)));
         List<SimulatedDisk.Copy> old = backUp();
-        declare(withPartitions(2));
+        declare(withoutTasks(withPartitions(2)));
         cluster.simulation().runFor(10_000);
         restartAllWith(old, 0, 1, 2);
+        cluster.simulation().runFor(10_000);
+        assertRefuse(GONE_BACK, 3, 4, 5);
+        restartOn(emptyDisks(), 3, 4, 5);
         cluster.awaitServing();
 
-        declare(withPartitions(2));
+        declare(withoutTasks(withPartitions(2)));
         cluster.simulation().runFor(10_000);
 
+        declare(withPartitions(2));
+        cluster.awaitServing();
         assertThat(allReasons()).isEmpty();
         send(0, 3, 1);
         assertEveryNodeCountsLoadsOfOne(3);
@@ -98,6 +108,9 @@ class OldControlNodesTest extends Restoring {
         cluster.awaitServing();
         send(2, 5, 1_000);
         restartAllWith(real, 0, 1, 2);
+        cluster.simulation().runFor(10_000);
+        assertRefuse(GONE_BACK, 3, 4, 5);
+        IntStream.of(3, 4, 5).forEach(node -> DirectoryTokensTest.restartUnchecked(cluster, node));
         cluster.simulation().runFor(30_000);
         assertThat(allReasons()).anyMatch(reason -> reason.contains("is on no disk"));
 

@@ -9,12 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's clock is an hour off at a start, and is then mended. Old and later directories are still told apart. */
 class OnceWrongClockTest extends Restoring {
     private static final long HOUR_MS = 3_600_000;
-    private static final int KEPT_ERAS = 16;
+    private static final int KEPT_RESUMPTIONS = 16;
 
     @ParameterizedTest
     @CsvSource({"3, 2", "5, 0", "5, 4"})
@@ -59,9 +58,6 @@ class OnceWrongClockTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup remembers a higher generation of the first node, which takes that for a later process",
-            withExceptions = AssertionError.class)
     void aLaterBackupOfAnotherNodeIsRefilled() {
         start(1, 3);
         withClockOff(0, HOUR_MS, () -> restart(0));
@@ -74,7 +70,7 @@ class OnceWrongClockTest extends Restoring {
         assertIsRefilled(2, givenUp);
     }
 
-    /** Its last era was begun by the node with the wrong clock, and all those since by others. */
+    /** Its last resumption was made by the node with the wrong clock, and all those since by others. */
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
     void aDiskFromBeforeManyStartsIsRefilled(int node) {
@@ -85,7 +81,7 @@ class OnceWrongClockTest extends Restoring {
         List<SimulatedDisk.Copy> old = backUp();
         cluster.simulation().await(cluster.gateway(1).drainNode(cluster.id(0), true));
         cluster.simulation().runFor(60_000);
-        IntStream.range(0, KEPT_ERAS).forEach(_ -> restartCluster());
+        IntStream.range(0, KEPT_RESUMPTIONS).forEach(_ -> restartCluster());
         restartAllWith(old, node);
         cluster.simulation().runFor(30_000);
 
@@ -106,7 +102,7 @@ class OnceWrongClockTest extends Restoring {
         cluster.simulation().runFor(30_000);
         cluster.simulation().requireNoHalt();
 
-        assertThat(hasSetAside(3)).isTrue();
+        assertThat(nodesThatHaveSetAside()).contains(3);
         send(17, 20, 1);
         assertEveryNodeCountsLoadsOfOne(20);
     }
@@ -140,15 +136,11 @@ class OnceWrongClockTest extends Restoring {
         send(5, 17, 1);
     }
 
-    private boolean hasSetAside(int node) {
-        return cluster.machine(node).disk().paths().stream().anyMatch(path -> path.startsWith("set-aside"));
-    }
-
     private void assertIsRefilled(int node, SimulatedDisk.Copy givenUp) {
         restore(node, givenUp);
 
         send(17, 20, 1);
         assertEveryNodeCountsLoadsOfOne(20);
-        assertThat(hasSetAside(node)).isTrue();
+        assertThat(nodesThatHaveSetAside()).contains(node);
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Of the control nodes, n1 is down for a while, and then n2 and n3 are lost. The recovery takes the map back to n1's.
@@ -13,7 +12,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class RemovalAfterAMissedMoveTest extends Restoring {
     @Test
-    @ExpectedToFail("the map goes back to before the move, and the last copy is taken for one of a given-up history")
     void aPartitionThatMovedMeanwhileKeepsItsReadings() {
         saveAndStopTheFirst();
         assertThat(places()).contains(List.of("n2", "n3", "n4"));

@@ -142,8 +142,24 @@ abstract class Restoring {
     }
 
     void assertNothingIsSetAside() {
-        for (int node = 0; node < cluster.size(); node++) {
-            assertThat(cluster.machine(node).disk().paths()).noneMatch(path -> path.startsWith("set-aside"));
+        assertThat(nodesThatHaveSetAside()).isEmpty();
+    }
+
+    List<Integer> nodesThatHaveSetAside() {
+        return IntStream.range(0, cluster.size())
+                .filter(node ->
+                        cluster.machine(node).disk().paths().stream().anyMatch(path -> path.startsWith("set-aside")))
+                .boxed()
+                .toList();
+    }
+
+    /** Each takes no part, and says what the conflict is and how to end it. */
+    void assertRefuse(String conflict, int... nodes) {
+        for (int node : nodes) {
+            assertThat(cluster.status(node).serving()).isFalse();
+            assertThat(cluster.status(node).reasons())
+                    .anyMatch(reason ->
+                            reason.contains(conflict) && reason.contains("start each on its latest directory"));
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A control node's removal begins an era, and every node stops before its directory has noted that. */
+/** A control node's removal is a resumption, and every node stops before its directory has noted that. */
 class StopAfterARemovalTest extends Restoring {
     /** Through a survey's period, so that in some case the marks move between the removal and the stop. */
     static IntStream delaysMs() {

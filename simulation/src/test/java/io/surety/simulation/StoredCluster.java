@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -75,6 +76,7 @@ final class StoredCluster {
     private final SimulatedCluster cluster =
             new SimulatedCluster(1, NODES, FILE_SIZES, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
     private final Simulation simulation = cluster.simulation();
+    private int crashLoopMs;
 
     /** Runs a cluster, and saves its disks as a crash would leave them. */
     static void write(Path archive) throws IOException {
@@ -94,7 +96,13 @@ final class StoredCluster {
     }
 
     static StoredCluster open(FileSystem zip) throws IOException {
+        return open(zip, 0);
+    }
+
+    /** @param crashLoopMs power fails in each start, ever later, until one has lasted so long */
+    static StoredCluster open(FileSystem zip, int crashLoopMs) throws IOException {
         StoredCluster stored = new StoredCluster();
+        stored.crashLoopMs = crashLoopMs;
         stored.restartAll((machine, disk, node) -> {
             machine.disk().wipe();
             Path directory = zip.getPath(node);
@@ -200,6 +208,11 @@ final class StoredCluster {
             SimulatedMachine machine = cluster.machine(node);
             whileDown.visit(machine, machine.boot().disk(), cluster.id(node));
             machine.kill();
+        }
+        for (int lastsMs = 0; lastsMs < crashLoopMs; lastsMs += 1 + lastsMs / 5) {
+            IntStream.range(0, NODES).forEach(cluster::restart);
+            simulation.runFor(lastsMs);
+            IntStream.range(0, NODES).forEach(node -> cluster.machine(node).powerLoss());
         }
         for (int node = 0; node < NODES; node++) {
             cluster.restart(node);

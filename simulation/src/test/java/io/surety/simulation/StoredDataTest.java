@@ -47,12 +47,18 @@ class StoredDataTest {
     @ParameterizedTest
     @MethodSource("keptArchives")
     void whatAnEarlierVersionWroteOpensWhole(Path archive) throws IOException {
-        assertOpensWhole(archive);
+        assertOpensWhole(archive, 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("keptArchives")
+    void alsoIfPowerKeepsFailingInItsFirstStarts(Path archive) throws IOException {
+        assertOpensWhole(archive, 1_500);
     }
 
     @Test
     void thisVersionReadsWhatItWrote() throws IOException {
-        assertOpensWhole(OWN_ARCHIVE);
+        assertOpensWhole(OWN_ARCHIVE, 0);
     }
 
     /** So opening that archive shows both that decided means stay, and that later ones are exact. */
@@ -89,14 +95,14 @@ class StoredDataTest {
     }
 
     /** Decided results must stay as they were, and later ones must be those of a task that this version planned. */
-    private static void assertOpensWhole(Path archive) throws IOException {
+    private static void assertOpensWhole(Path archive, int crashLoopMs) throws IOException {
         List<String> stored = resultsIn(archive);
         List<String> own = resultsIn(OWN_ARCHIVE);
         List<String> expected = IntStream.range(0, stored.size())
                 .mapToObj(line -> (wasDecided(stored.get(line)) ? stored : own).get(line))
                 .toList();
         try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-            StoredCluster cluster = StoredCluster.open(zip);
+            StoredCluster cluster = StoredCluster.open(zip, crashLoopMs);
             for (long second : List.of(StoredCluster.FIRST_SECOND, StoredCluster.STOPPED_AT - 1)) {
                 assertThat(cluster.send(second)).hasSize(StoredCluster.PLUGS).containsOnly(Verdict.DUPLICATE);
             }

@@ -8,15 +8,11 @@ import io.surety.platform.sim.SimulatedDisk;
 import io.surety.storage.SegmentLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Nodes start on directories that do not fit together, in ways that the cluster cannot yet tell. */
+/** Nodes start on directories that do not fit together, in ways that neither versions nor clocks show. */
 class UnnoticedRestoresTest extends Restoring {
 
     @Test
-    @ExpectedToFail(
-            value = "they are a majority of the later control group, to which the restored node is one old disk",
-            withExceptions = AssertionError.class)
     void twoControlNodesThatJoinedAfterTheBackupDoNotUndoTheRestore() {
         start(1, 3);
         send(0, 5, 1);
@@ -37,9 +33,6 @@ class UnnoticedRestoresTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a snapshot can be later than the version that its directory has noted",
-            withExceptions = {AssertionError.class, IllegalStateException.class})
     void aBackupWithASnapshotFromJustAfterTheRestoredOneIsRefilled() {
         for (long seed = 1; seed <= 4; seed++) {
             start(new SimulatedCluster(seed, 3, new FileSizes(4 << 10, 1 << 8, SegmentLimits.DEFAULT)));
@@ -51,9 +44,6 @@ class UnnoticedRestoresTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it cannot be told from the only copy, whose node has once booted without it",
-            withExceptions = {AssertionError.class, IllegalStateException.class})
     void aBackupOfAnEarlierReleaseIsRefilledWhileTheOthersWaitForIt() {
         start(1, 5);
         SimulatedDisk.Copy givenUp = giveUpAHistory().get(4);
@@ -71,7 +61,6 @@ class UnnoticedRestoresTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(value = "the marks that show a loss trail the closed slides", withExceptions = AssertionError.class)
     void copiesThatLackOnlyTheLastSecondAreNoticed() {
         start(1, 6);
         send(0, 5, 1);

@@ -89,22 +89,6 @@ public final class Replicas {
         return health;
     }
 
-    /** Why a replica that the map gives this node is not started, or null. */
-    public @Nullable String obstacle() {
-        List<String> strays = services.control().strays();
-        return strays.isEmpty()
-                ? null
-                : services.control().map().groupsOn(services.links().self()).stream()
-                        .filter(strays::contains)
-                        .findFirst()
-                        .map(group ->
-                                group + " has been given to this node, which has another copy from after the point"
-                                        + " that the cluster has gone back to. If no backup was restored, stop every node, and"
-                                        + " start each on its latest directory. If one was, move this directory away while the"
-                                        + " other nodes serve, and start the node again")
-                        .orElse(null);
-    }
-
     private static Priorities prioritiesOf(ClusterMap map) {
         Map<Work, Integer> byWork = new HashMap<>();
         for (StreamEntry stream : map.streams()) {
@@ -130,9 +114,6 @@ public final class Replicas {
         inTransit.clear();
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
-                if (services.control().strays().contains(stream.groupOf(partition.number()))) {
-                    continue;
-                }
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
                 long created = Math.max(
                         partition.version(),
@@ -176,9 +157,6 @@ public final class Replicas {
     }
 
     private void placeSideGroup(ClusterMap map, SideGroup group, Set<String> unwanted) {
-        if (services.control().strays().contains(group.name())) {
-            return;
-        }
         String self = services.links().self();
         if (group.placement().inTransitAt(self)) {
             inTransit.add(group.name());

@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.dataflow.feed.FeedId;
@@ -12,8 +13,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the control state's version when the map last changed
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
- * @param joins of the nodes, but for those that have yet to join under this release
+ * @param enrolments of the nodes, but for those that have yet to join under this release
  * @param draining nodes that are to hold nothing, so that they can be removed
  * @param sessions the groups that share the MQTT sessions, if any have been needed
  * @param stopped by task id
- * @param eras the latest, oldest first
+ * @param resumptions oldest first
  * @param pushedBack by stream id, why it takes no readings for now
  * @param decisions the controller's most recent, oldest first
  */
@@ -37,7 +36,7 @@ public record ClusterMap(
         long lastId,
         boolean singleMachine,
         List<NodeAddress> nodes,
-        List<JoinEntry> joins,
+        List<Enrolment> enrolments,
         List<String> removed,
         List<String> draining,
         Overload overload,
@@ -49,19 +48,18 @@ public record ClusterMap(
         SortedMap<Long, TaskStop> stopped,
         SortedMap<Long, String> pushedBack,
         CatalogHistory history,
-        List<Era> eras,
+        @JsonAlias("eras") List<Resumption> resumptions,
         List<ClusterStatus.Decision> decisions,
         Backups backups) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
-    private static final Pattern NAME_WITH_ID = Pattern.compile("[a-z]+-(\\d{1,18})-\\d+");
 
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
         sessions = Objects.requireNonNullElse(sessions, List.of());
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
-        joins = Objects.requireNonNullElse(joins, List.of());
-        eras = Objects.requireNonNullElse(eras, List.of());
+        enrolments = Objects.requireNonNullElse(enrolments, List.of());
+        resumptions = Objects.requireNonNullElse(resumptions, List.of());
         pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
         backups = Objects.requireNonNullElse(backups, Backups.NONE);
     }
@@ -87,14 +85,16 @@ public record ClusterMap(
         return id <= lastId && task(id).isEmpty();
     }
 
-    /**
-     * Whether a group or feed, named KIND-ID-PART, has an id that this history never gave. Nobody has asked for it to be
-     * deleted: the control nodes may only have started on old copies.
-     */
-    public boolean isOfAnotherHistory(String name) {
-        Matcher parts = NAME_WITH_ID.matcher(name);
-        long id = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
-        return id > lastId || eras.stream().anyMatch(era -> id > era.afterId() && id <= era.skippedThrough());
+    /** That of the last whole directory that a node has joined on. */
+    public Token tokenOf(String node) {
+        return enrolmentOf(node).whole();
+    }
+
+    public Enrolment enrolmentOf(String node) {
+        return enrolments.stream()
+                .filter(enrolment -> enrolment.node().equals(node))
+                .findFirst()
+                .orElseGet(() -> new Enrolment(node, Token.NONE, Token.NONE, 0));
     }
 
     public Optional<NodeAddress> node(String id) {

@@ -33,12 +33,12 @@ public record ControlState(
             SortedMap<Long, ManualClock> clocks,
             SortedMap<String, Mark> marks,
             SortedMap<Long, Long> settled) {
-        /** Whether it was drafted on a state. Only the first of an era skips versions. */
+        /** Whether it was drafted on a state. Only a resumption skips versions. */
         public boolean follows(ControlState base) {
             return version == base.version + 1
                     || (map != null
-                            && !map.eras().isEmpty()
-                            && map.eras().getLast().afterVersion() == base.version);
+                            && !map.resumptions().isEmpty()
+                            && map.resumptions().getLast().afterVersion() == base.version);
         }
     }
 

@@ -18,9 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The next control state while it is being worked out. It has no effect until the control group commits it. */
 public final class Draft {
     private static final int KEPT_DECISIONS = 50;
-    private static final int KEPT_ERAS = 16;
 
-    /** An era skips this many ids at least, and at random as many again. */
+    /** A resumption skips this many ids at least, and at random as many again. */
     private static final long SKIPPED_IDS = 1 << 20;
 
     /** More than the controller can commit. */
@@ -29,7 +28,7 @@ public final class Draft {
     private final ControlState base;
     private final long clusterTimeMs;
     private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
-    private final List<JoinEntry> joins;
+    private final List<Enrolment> enrolments;
     private final List<String> removed;
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
@@ -39,7 +38,7 @@ public final class Draft {
     private final SortedMap<Long, ManualClock> clocks;
     private final SortedMap<String, Mark> marks;
     private final List<String> draining;
-    private final List<Era> eras;
+    private final List<Resumption> resumptions;
     private List<String> unreachable = List.of();
     private Map<String, NodeSize> sizes = Map.of();
     private Overload overload;
@@ -60,13 +59,13 @@ public final class Draft {
         map.tasks().forEach(task -> tasks.put(task.id(), task));
         stopped = new TreeMap<>(map.stopped());
         pushedBack = new TreeMap<>(map.pushedBack());
-        joins = new ArrayList<>(map.joins());
+        enrolments = new ArrayList<>(map.enrolments());
         removed = new ArrayList<>(map.removed());
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
         marks = new TreeMap<>(base.marks());
         draining = new ArrayList<>(map.draining());
-        eras = new ArrayList<>(map.eras());
+        resumptions = new ArrayList<>(map.resumptions());
         overload = map.overload();
         backups = map.backups();
         control = map.control();
@@ -106,35 +105,30 @@ public final class Draft {
     }
 
     /**
-     * Begins an era, unless that is done. Clients may hold ids from a history that was given up, so it skips some.
-     * Nodes may hold versions from it, and take only higher ones, so the version goes on from the clock.
+     * Notes a {@link Resumption}. Clients may hold ids from a history that was given up, so it skips some. Nodes that ran
+     * on may hold versions from it, and hear only of higher ones, so the version goes on from the clock.
      *
      * @param id random in its low bits
      */
-    public void beginEra(long id) {
-        if (eras.stream().anyMatch(era -> era.id() == id)) {
-            return;
-        }
+    public void resume(long id, boolean byRemoval) {
         SortedMap<Long, Long> safe = new TreeMap<>();
         map().feeds().stream()
                 .filter(feed -> feed.isDerived() && marks.containsKey(feed.family()))
                 .forEach(feed -> safe.put(feed.owner(), markOf(feed).safe()));
-        long afterId = lastId;
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
             version = Math.max(version, clusterTimeMs * VERSIONS_A_MS);
         }
-        eras.add(new Era(id, base.version(), afterId, lastId, safe, new TreeMap<>()));
-        if (eras.size() > KEPT_ERAS) {
-            eras.removeFirst();
-        }
+        Token token = Resumption.lastOf(base.map()).next(id);
+        // A new controller's first commit may be a removal.
+        resumptions.removeIf(drafted -> drafted.token().number() == token.number());
+        resumptions.add(new Resumption(token, base.version(), safe, byRemoval));
+        resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
     }
 
-    /** Keeps splits from using a partition's number, or any lower, that another history has used. */
-    void reserveNumber(long streamId, int number) {
-        if (!eras.isEmpty()) {
-            eras.add(eras.removeLast().reserving(streamId, number));
-        }
+    public void put(Enrolment enrolment) {
+        enrolments.removeIf(earlier -> earlier.node().equals(enrolment.node()));
+        enrolments.add(enrolment);
     }
 
     boolean has(NodeAddress node) {
@@ -143,8 +137,6 @@ public final class Draft {
 
     public void put(NodeAddress node) {
         nodes.put(node.id(), node);
-        joins.removeIf(join -> join.node().equals(node.id()));
-        joins.add(new JoinEntry(node.id(), version()));
     }
 
     public void put(StreamEntry stream) {
@@ -187,7 +179,7 @@ public final class Draft {
             history = history.withMembersKnownToAll(history.membersKnownToAll() - 1);
         }
         nodes.remove(id);
-        joins.removeIf(join -> join.node().equals(id));
+        enrolments.removeIf(enrolment -> enrolment.node().equals(id));
         removed.add(id);
         draining.remove(id);
     }
@@ -315,7 +307,7 @@ public final class Draft {
                 lastId,
                 base.map().singleMachine(),
                 List.copyOf(nodes.values()),
-                List.copyOf(joins),
+                List.copyOf(enrolments),
                 List.copyOf(removed),
                 List.copyOf(draining),
                 overload,
@@ -327,7 +319,7 @@ public final class Draft {
                 new TreeMap<>(stopped),
                 new TreeMap<>(pushedBack),
                 history,
-                List.copyOf(eras),
+                List.copyOf(resumptions),
                 List.copyOf(decisions),
                 backups);
     }

@@ -62,7 +62,7 @@ public final class NodeEdits {
         }
         if (map.control().hosts().contains(id)) {
             // Whatever only that node held is given up, although other nodes may have seen it.
-            draft.beginEra(Generation.lowestAt(draft.clusterTimeMs()));
+            draft.resume(Generation.lowestAt(draft.clusterTimeMs()), true);
         }
         draft.removeNode(id);
         draft.record("removed node " + id, "requested");

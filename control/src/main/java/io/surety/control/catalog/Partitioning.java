@@ -39,16 +39,12 @@ public final class Partitioning {
             rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
         }
         List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
-        int reserved = draft.map().eras().stream()
-                .mapToInt(era -> era.reserved().getOrDefault(streamId, 0))
-                .max()
-                .orElse(0);
         List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
         for (Map.Entry<Integer, Integer> split : plan.pieces().entrySet()) {
             PartitionEntry parent = stream.partition(split.getKey()).orElseThrow();
             for (int piece = 0; piece < split.getValue(); piece++) {
                 partitions.add(new PartitionEntry(
-                        Math.max(reserved, partitions.getLast().number()) + 1,
+                        partitions.getLast().number() + 1,
                         parent.keys().part(piece, split.getValue()),
                         placements.get(partitions.size() - stream.partitions().size()),
                         draft.version(),
@@ -60,15 +56,6 @@ public final class Partitioning {
         draft.put(stream.withLayout(partitions, stream.counts()));
         draft.record(
                 "began to split " + named(plan.pieces().keySet(), stream) + " into " + plan.children(), plan.cause());
-    }
-
-    /** Takes the groups of which a node has a log. It would not open one from another history's split as this one's child. */
-    public static void reserveNumbers(Draft draft, List<String> logs) {
-        for (StreamEntry stream : draft.map().startedStreams()) {
-            stream.numbersOf(logs)
-                    .filter(number -> number > stream.partitions().getLast().number())
-                    .forEach(number -> draft.reserveNumber(stream.id(), number));
-        }
     }
 
     /** Hands the slides past a parent's fence to its children. */

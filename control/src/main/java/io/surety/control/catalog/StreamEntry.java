@@ -254,12 +254,9 @@ public record StreamEntry(
         return groupPrefix() + partition;
     }
 
-    /** The numbers of the partitions that some groups' names stand for, in this stream. */
-    IntStream numbersOf(List<String> groups) {
-        return groups.stream()
-                .filter(group -> group.startsWith(groupPrefix()))
-                .mapToInt(
-                        group -> Integer.parseInt(group.substring(groupPrefix().length())));
+    /** Whether a group's name is that of a partition of this stream, be it one that the stream has or not. */
+    public boolean hasGroupsLike(String group) {
+        return group.startsWith(groupPrefix());
     }
 
     private String groupPrefix() {

@@ -3,7 +3,6 @@ package io.surety.dataflow.feed;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.Locale;
-import java.util.stream.Stream;
 
 /**
  * Names one edge of the dataflow: a sequence of immutable per-slide values that every replica would compute alike.
@@ -51,11 +50,6 @@ public record FeedId(Kind kind, long owner, int part) {
     /** Whether each replica computes it from other feeds. The rest are written by a replicated log. */
     public boolean isDerived() {
         return kind == Kind.COUNTS || kind == Kind.ROWS;
-    }
-
-    /** Whether a feed's name is that of a partition's blocks or rows. */
-    public static boolean isOfPartition(String name) {
-        return Stream.of(Kind.BLOCKS, Kind.ROWS).anyMatch(kind -> name.startsWith(prefixOf(kind)));
     }
 
     private static String prefixOf(Kind kind) {

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +80,11 @@ public final class FeedStore {
         return feed;
     }
 
-    /** Deletes what an earlier run left of feeds that are not wanted, open or spared. */
-    public void deleteAllBut(List<FeedId> wanted, Predicate<String> spared) {
+    /** Deletes what an earlier run left of feeds that are not wanted or open. */
+    public void deleteAllBut(List<FeedId> wanted) {
         Set<String> keep = wanted.stream().map(FeedId::toString).collect(Collectors.toSet());
         for (String name : disk().list(DIRECTORY)) {
-            if (!keep.contains(name) && !feeds.containsKey(name) && !spared.test(name)) {
+            if (!keep.contains(name) && !feeds.containsKey(name)) {
                 disk().delete(DIRECTORY + "/" + name);
             }
         }
