@@ -48,6 +48,9 @@ The map keeps the last 16 resumptions, and for each node the first since it join
 These share a token. A later one is let in if its node has not run in this history and it was given no other groups, and believes its counts and rows only up to the resumption's marks. Its logs are sound,
 since the [guard](old-disk-guard.md) let none of its groups go on without its word. **A guard that stops waiting for every voter must revisit `Standing.SAW_MORE`.**
 
+Older ones can lack readings that a decided result has counted. A decision now says whether every partition had closed its slides, which the root knows and a result's label does not show. Each node is told those slides when it joins,
+and a partition that lacks them waits. It costs one byte in a decision, and no commit. Decisions that rest on estimates say nothing, so there the marks must still do, a few seconds later.
+
 ## Checks
 
 `models/directory-tokens.pml` holds in 3.5 million states, and fails without each of seven parts. `models/control-directories.pml` holds in 55,000, and fails without each of four. Both cover copies of stopped nodes only.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
     /** Its maps lack some fields, for which they have defaults, and its snapshots end before the history. */
     private static final int OLDEST_FORMAT_VERSION = 2;
+
+    private static final int FIRST_FORMAT_WITH_CLOSES = 5;
 
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
@@ -58,6 +61,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private final class Decided implements Feed.Owner {
         final Feed feed;
         long through;
+        long closedThrough = Long.MIN_VALUE;
 
         Decided(FeedId id, long through) {
             this.through = through;
@@ -70,8 +74,12 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         }
     }
 
-    /** Slides that a task's root proposes for one of its feeds. */
-    public record Decision(FeedId feed, Span span) {}
+    /**
+     * Slides that a task's root proposes for one of its feeds.
+     *
+     * @param closed whether every partition has closed them. An early or degraded result does not show that.
+     */
+    public record Decision(FeedId feed, Span span, boolean closed) {}
 
     ControlMachine(ControlState founding, WorkerLoop loop, FeedStore store, Runnable onStateChange) {
         this.state = founding;
@@ -90,7 +98,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     static byte[] decide(List<Decision> decisions) {
         ByteWriter out =
                 new ByteWriter().putByte(FORMAT_VERSION).putByte(DECIDE).putVarint(decisions.size());
-        decisions.forEach(decision -> decision.span.write(decision.feed.write(out)));
+        decisions.forEach(decision -> decision.span.write(decision.feed.write(out.putBoolean(decision.closed))));
         return out.toBytes();
     }
 
@@ -111,6 +119,13 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     /** The newest decided slide of a started task's globals or results. */
     public long decidedThrough(FeedId feed) {
         return of(feed).through;
+    }
+
+    /** By task id, the newest slide that a decision has shown every partition to have closed. */
+    SortedMap<Long, Long> closedThrough() {
+        SortedMap<Long, Long> closed = new TreeMap<>();
+        decided.values().forEach(entry -> closed.merge(entry.feed.id().owner(), entry.closedThrough, Math::max));
+        return closed;
     }
 
     public Feed feed(FeedId feed) {
@@ -138,7 +153,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         if (kind == DECIDE) {
             List<Decision> decisions = new ArrayList<>();
             for (int left = in.getCount(in.remaining()); left > 0; left--) {
-                decisions.add(new Decision(FeedId.read(in), Span.read(in)));
+                boolean closed = command[0] >= FIRST_FORMAT_WITH_CLOSES && in.getBoolean();
+                decisions.add(new Decision(FeedId.read(in), Span.read(in), closed));
             }
             return take(decisions);
         }
@@ -161,6 +177,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             forced.add(entry.feed.log().force().thenApply(_ -> true));
         }
         History.CODEC.write(out, history);
+        decided.values().forEach(entry -> out.putSigned(entry.closedThrough));
         return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
     }
 
@@ -189,6 +206,9 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             entry.through = in.getSigned();
         }
         history = in.remaining() == 0 ? History.EMPTY : History.CODEC.read(in);
+        for (Decided entry : decided.values()) {
+            entry.closedThrough = snapshot[0] >= FIRST_FORMAT_WITH_CLOSES ? in.getSigned() : Long.MIN_VALUE;
+        }
         feeds().forEach(Feed::repair);
         feeds().forEach(Feed::grown);
         onStateChange.run();
@@ -204,6 +224,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         for (Decision decision : decisions) {
             Decided entry = of(decision.feed);
             entry.through = decision.span.through();
+            entry.closedThrough = decision.closed ? entry.through : entry.closedThrough;
             entry.feed.log().overrule(decision.span);
             entry.feed.grown();
         }

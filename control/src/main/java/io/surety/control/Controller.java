@@ -198,7 +198,10 @@ final class Controller {
             admissions.noteAsked(node);
         }
         List<JoinCalls.Reply> reply = new ArrayList<>();
-        return joins.add(draft -> reply.add(doorkeeper.admit(request, draft)), members.size())
+        return joins.add(
+                        draft -> reply.add(doorkeeper.admit(
+                                request, draft, replica.machine().closedThrough())),
+                        members.size())
                 .thenApply(_ -> reply.getFirst());
     }
 

@@ -23,6 +23,7 @@ import io.surety.mesh.Links;
 import io.surety.mesh.Method;
 import io.surety.query.plan.KeyedPlan;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -38,6 +39,8 @@ final class ClusterContext implements PartitionContext {
     private final int number;
     private final BatchQueue batches;
     private final LongSupplier closedThrough;
+    private final Map<Long, Long> closedBeforeJoin;
+    private final long closedAtStart;
     private ControlState state;
     private StreamEntry stream;
     private List<Terms> terms;
@@ -57,7 +60,9 @@ final class ClusterContext implements PartitionContext {
             StreamEntry stream,
             int number,
             BatchQueue batches,
-            LongSupplier closedThrough) {
+            LongSupplier closedThrough,
+            Map<Long, Long> closedBeforeJoin) {
+        this.closedBeforeJoin = closedBeforeJoin;
         this.closedThrough = closedThrough;
         this.batches = batches;
         this.heap = heap;
@@ -70,6 +75,7 @@ final class ClusterContext implements PartitionContext {
                 .map(started -> started.blocks().floor())
                 .orElse(Objects.requireNonNull(stream.start()).origin());
         this.knownClosed = knownClosed();
+        this.closedAtStart = knownClosed;
     }
 
     void update(ControlState newer) {
@@ -86,6 +92,11 @@ final class ClusterContext implements PartitionContext {
 
     StreamEntry stream() {
         return stream;
+    }
+
+    /** Whether the replica has yet to close a slide that was closed before it started. */
+    boolean isBehindItsStart() {
+        return closedThrough.getAsLong() < Math.min(closedAtStart, knownClosed);
     }
 
     /** Whether the replica has yet to close a slide that was closed before. True of a leader only if every disk went back. */
@@ -181,7 +192,7 @@ final class ClusterContext implements PartitionContext {
 
     private long knownClosed() {
         return stream.partition(number)
-                .map(entry -> state.knownClosed(stream, entry))
+                .map(entry -> state.knownClosed(stream, entry, closedBeforeJoin))
                 .orElse(Long.MIN_VALUE);
     }
 

@@ -79,7 +79,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 stream,
                 index,
                 batches,
-                this::writtenThrough);
+                this::writtenThrough,
+                services.control().joining().closedBefore());
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
         this.arrival = new Arrival(links, loop, groupName, entry);
@@ -337,7 +338,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         + String.join(", ", services.control().replicas(blocks.id()))
                         + " on their latest directories, or go on without those readings:"
                         + " delete all the stream's tasks, and apply them again"
-                : null;
+                : context.isBehindItsStart() ? blocks.id() + ": the slides that its tasks have counted" : null;
     }
 
     private void weigh() {

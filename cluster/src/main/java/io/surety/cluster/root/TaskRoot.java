@@ -136,12 +136,16 @@ final class TaskRoot {
         long known = windows.throughFrom(globalsThrough());
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
-            decideGlobals(globalsUpTo(known));
+            decideGlobals(globalsUpTo(known), true);
         } else if (stream.hasCeilingAt(oldestResult) && oldestResult > globalsThrough()) {
             Globals estimate = keeper.approximateGlobals(stream, task, oldestResult);
             if (estimate != null) {
-                decideGlobals(new Span(
-                        globalsThrough(), oldestResult, List.of(new Span.Item(oldestResult, estimate.encode()))));
+                decideGlobals(
+                        new Span(
+                                globalsThrough(),
+                                oldestResult,
+                                List.of(new Span.Item(oldestResult, estimate.encode()))),
+                        false);
             }
         }
     }
@@ -192,8 +196,8 @@ final class TaskRoot {
     }
 
     /** With no keyed operators to wait for, the results are decided in the same step. */
-    private void decideGlobals(Span globals) {
-        ControlMachine.Decision decision = new ControlMachine.Decision(FeedId.globals(taskId), globals);
+    private void decideGlobals(Span globals, boolean closed) {
+        ControlMachine.Decision decision = new ControlMachine.Decision(FeedId.globals(taskId), globals, closed);
         if (task().plan().keyed() != null) {
             decide(decision.feed(), List.of(decision));
         } else {
@@ -254,7 +258,9 @@ final class TaskRoot {
                 ? gather.failures()
                 : rows.failures(keys -> tally != null && tally.coverage().withholds(keys));
         return new ControlMachine.Decision(
-                FeedId.results(taskId), keeper.label(stream(), task(), resultsThrough(), through, tally, failures));
+                FeedId.results(taskId),
+                keeper.label(stream(), task(), resultsThrough(), through, tally, failures),
+                false);
     }
 
     private void decide(FeedId feed, List<ControlMachine.Decision> decisions) {

@@ -6,6 +6,7 @@ import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Identity;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -127,14 +128,19 @@ public record ControlState(
         return family.advance(start, start).upTo(partition.through());
     }
 
-    /** A slide that a partition is known to have closed, since counts or rows that were made from it are safe. */
-    public long knownClosed(StreamEntry stream, PartitionEntry partition) {
+    /**
+     * A slide that a partition is known to have closed, since counts or rows that were made from it are safe.
+     *
+     * @param decidedClosed by task id, a slide that its results show to be closed. The marks trail those.
+     */
+    public long knownClosed(StreamEntry stream, PartitionEntry partition, Map<Long, Long> decidedClosed) {
         long closed = Long.MIN_VALUE;
         for (CountsEntry counts : stream.counts()) {
             long safe = markOf(FeedId.counts(counts.id(), 0)).safe();
             closed = safe > counts.start() ? Math.max(closed, safe) : closed;
         }
         for (TaskEntry task : map.tasksOf(stream.id())) {
+            closed = Math.max(closed, decidedClosed.getOrDefault(task.id(), Long.MIN_VALUE));
             Mark rows = marks.get(FeedId.rows(task.id(), 0).family());
             closed = rows != null && rows.safe() > partition.rowsStart(task) ? Math.max(closed, rows.safe()) : closed;
         }

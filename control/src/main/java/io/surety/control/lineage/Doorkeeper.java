@@ -11,6 +11,7 @@ import io.surety.control.lineage.JoinCalls.Admission;
 import io.surety.control.lineage.JoinCalls.Reply;
 import io.surety.control.lineage.JoinCalls.Request;
 import io.surety.control.lineage.JoinCalls.Verdict;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -28,7 +29,7 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
     }
 
     /** The same, but lists the process and the token that it offers, if its directory passes. */
-    public Reply admit(Request request, Draft draft) {
+    public Reply admit(Request request, Draft draft, SortedMap<Long, Long> closed) {
         ClusterMap before = draft.map();
         Reply checked = check(request, before);
         Lineage directory = request.directory();
@@ -54,7 +55,8 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
                         sawMore,
                         Resumption.following(directory.seen().resumption(), before)
                                 .map(Resumption::safe)
-                                .orElseGet(TreeMap::new)));
+                                .orElseGet(TreeMap::new),
+                        closed));
     }
 
     private Verdict judge(Request request, ClusterMap map) {

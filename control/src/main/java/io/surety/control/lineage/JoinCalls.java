@@ -47,9 +47,15 @@ public final class JoinCalls {
      * @param firstVersion see {@link Lineage}
      * @param sawMore whether the directory has seen states that were given up
      * @param shared by their owner's id, the slide up to which its counts and rows are of this history. If none is given, all are.
+     * @param closed by task id, a slide that every partition has closed
      */
     public record Admission(
-            long version, long firstVersion, Lineage.Seen seen, boolean sawMore, SortedMap<Long, Long> shared) {}
+            long version,
+            long firstVersion,
+            Lineage.Seen seen,
+            boolean sawMore,
+            SortedMap<Long, Long> shared,
+            SortedMap<Long, Long> closed) {}
 
     private JoinCalls() {}
 }

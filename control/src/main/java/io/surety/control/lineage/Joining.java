@@ -12,6 +12,7 @@ import io.surety.mesh.Generation;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
@@ -70,6 +71,7 @@ public final class Joining {
     private boolean whole;
     private int failures;
     private long followedVersion = -1;
+    private volatile Map<Long, Long> closed = Map.of();
     private volatile String obstacle = WAITING;
     private volatile LongUnaryOperator shared = _ -> Long.MAX_VALUE;
 
@@ -120,6 +122,11 @@ public final class Joining {
     /** The slide up to which the counts or rows that earlier runs left are of this history. Safe on any loop. */
     public long sharedThrough(long owner) {
         return shared.applyAsLong(owner);
+    }
+
+    /** By task id, a slide that every partition had closed when this node joined. Safe on any loop. */
+    public Map<Long, Long> closedBefore() {
+        return closed;
     }
 
     /** Takes each state from the one that this run joined at. */
@@ -225,6 +232,7 @@ public final class Joining {
         shared = lineage.replacesAnother() && !lineage.hasJoined()
                 ? _ -> Long.MIN_VALUE
                 : owner -> admission.shared().getOrDefault(owner, Long.MAX_VALUE);
+        closed = admission.closed();
         if (admission.sawMore() && !comparison.passed()) {
             formation.forgetHistory();
         }
