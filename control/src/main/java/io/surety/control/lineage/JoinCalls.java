@@ -14,6 +14,8 @@ public final class JoinCalls {
             new Method<>("join", Network.Lane.URGENT, Codec.json(Request.class), Codec.json(Reply.class));
 
     /**
+     * Any of the three.
+     *
      * @param directory null if it is empty, or its lineage is damaged
      * @param firstProcess whether the node believes that it has never joined
      * @param offer the token to list. Null in the first request.
@@ -38,11 +40,13 @@ public final class JoinCalls {
         STAY_OUT
     }
 
-    /** @param listed the token of the node's last whole directory */
+    /** A verdict, and the token of the node's last whole directory. */
     public record Reply(
             Verdict verdict, Token listed, @Nullable Admission admission) {}
 
     /**
+     * What a node that has been listed must know before it acts.
+     *
      * @param version of a control state that lists the process
      * @param firstVersion see {@link Lineage}
      * @param sawMore whether the directory has seen states that were given up
