@@ -43,7 +43,7 @@ public final class Joining {
 
     /** What joining needs of the node's view of the control group. */
     public interface Control {
-        /** @param failures how many attempts in a row have gone unanswered */
+        /** Takes how many attempts have gone unanswered. */
         CompletableFuture<Reply> askToJoin(Request request, int failures);
 
         /** Takes a version that lists this process. */
