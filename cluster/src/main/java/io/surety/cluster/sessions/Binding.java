@@ -33,7 +33,11 @@ final class Binding {
     /** That of the last step by which that connection bound it. */
     long sequence;
 
-    long expiresAtMs;
+    long boundAtMs;
+
+    /** When a later connection took the place of that one, if any has. */
+    long leftAtMs;
+
     Answered answered = Answered.NOTHING;
 
     /** Whether a connection that is over may have sent a PUBREC for it. */
@@ -100,7 +104,8 @@ final class Binding {
                 .putLong(nonce)
                 .putVarint(number)
                 .putVarint(sequence)
-                .putSigned(expiresAtMs)
+                .putSigned(boundAtMs)
+                .putSigned(leftAtMs)
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
     }
@@ -110,7 +115,8 @@ final class Binding {
         binding.nonce = in.getLong();
         binding.number = in.getVarint();
         binding.sequence = in.getVarint();
-        binding.expiresAtMs = in.getSigned();
+        binding.boundAtMs = in.getSigned();
+        binding.leftAtMs = in.getSigned();
         binding.answered = Answered.values()[in.getCount(Answered.values().length - 1)];
         binding.received = in.getBoolean();
         binding.settled = in.getBoolean();

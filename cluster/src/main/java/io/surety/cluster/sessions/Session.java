@@ -34,6 +34,12 @@ final class Session {
     /** How long a resend waits for the last connection's node to say whether it sent the answer. */
     private static final long CLOSE_PATIENCE_MS = 4_000;
 
+    /**
+     * How long a message with no answer outlasts any number of connections, as a client makes in a fault. An equal new one
+     * that took its place would still count, and be dated no earlier than if it had waited at its node.
+     */
+    private static final long FRESH_MS = 10_000;
+
     private static final Codec<SortedMap<Integer, Binding>> BINDINGS =
             SessionCalls.PACKET_ID.mapTo(new Codec<>((out, binding) -> binding.write(out), Binding::read));
 
@@ -49,7 +55,6 @@ final class Session {
     boolean resumed;
     boolean closed;
     int subscriptions;
-    private long openedAtMs;
     private long usedAtMs;
     private SortedMap<Integer, Binding> bindings = new TreeMap<>();
     private long bytes = BYTES;
@@ -57,17 +62,18 @@ final class Session {
     Session(Connection connection, long turn, long nowMs) {
         this.connection = connection;
         this.turn = turn;
-        openedAtMs = nowMs;
         usedAtMs = nowMs;
     }
 
     void passTo(Connection next, long nextTurn, boolean mayResume, long nowMs) {
         resumed = mayResume && isResumable(nowMs);
         // A client that was told of no session, and did not send a message again at once, may have dropped it.
+        dropIf(binding -> binding.orphaned && (binding.mayHaveBeenReceived() || nowMs > binding.boundAtMs + FRESH_MS));
         // One that starts clean owes no PUBREL.
-        dropIf(binding -> binding.orphaned || (!mayResume && binding.received));
+        dropIf(binding -> !mayResume && binding.received);
         for (Binding binding : bindings.values()) {
-            binding.orphaned = !resumed;
+            binding.orphaned |= !resumed;
+            binding.leftAtMs = binding.nonce == connection.nonce() ? nowMs : binding.leftAtMs;
             if (!mayResume && binding.answered == Answered.HOLDING_THE_ID) {
                 binding.answered = Answered.FREEING_THE_ID;
             }
@@ -77,7 +83,6 @@ final class Session {
         sequence = 0;
         closed = false;
         subscriptions = resumed ? subscriptions : 0;
-        openedAtMs = nowMs;
         usedAtMs = nowMs;
     }
 
@@ -117,7 +122,7 @@ final class Session {
         } else if (binding.answered != Answered.FREEING_THE_ID) {
             return Match.SAME;
         }
-        return sameConnection || nowMs > openedAtMs + CLOSE_PATIENCE_MS ? Match.NEW : Match.NOT_KNOWN_YET;
+        return sameConnection || nowMs > binding.leftAtMs + CLOSE_PATIENCE_MS ? Match.NEW : Match.NOT_KNOWN_YET;
     }
 
     /** Has a packet's id stand for the binding, with one more stamp if that is given. */
@@ -130,7 +135,7 @@ final class Session {
             binding.add(added);
         }
         binding.sequence = sequence;
-        binding.expiresAtMs = nowMs + SILENCE_MS + connection.expiryMs();
+        binding.boundAtMs = nowMs;
         bindings.put(packet.id(), binding);
         bytes += binding.bytes();
     }
@@ -187,7 +192,8 @@ final class Session {
     boolean expire(long nowMs) {
         // A node may take long to notice that its client has gone, and the session's expiry counts only from then.
         boolean resumable = isResumable(nowMs);
-        dropIf(binding -> nowMs > binding.expiresAtMs && !(resumable && binding.nonce == connection.nonce()));
+        dropIf(binding -> nowMs > Math.max(binding.boundAtMs, binding.leftAtMs) + SILENCE_MS + connection.expiryMs()
+                && !(resumable && binding.nonce == connection.nonce()));
         return bindings.isEmpty() && !resumable && nowMs > usedAtMs + FENCE_MS;
     }
 
@@ -213,13 +219,12 @@ final class Session {
 
     void write(ByteWriter out) {
         SessionCalls.CONNECTION.write(out, connection);
-        out.putVarint(turn).putSigned(openedAtMs).putSigned(usedAtMs).putVarint(sequence);
+        out.putVarint(turn).putSigned(usedAtMs).putVarint(sequence);
         BINDINGS.write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
     }
 
     static Session read(ByteReader in) {
         Session session = new Session(SessionCalls.CONNECTION.read(in), in.getVarint(), in.getSigned());
-        session.usedAtMs = in.getSigned();
         session.sequence = in.getVarint();
         session.resumed = in.getBoolean();
         session.closed = in.getBoolean();

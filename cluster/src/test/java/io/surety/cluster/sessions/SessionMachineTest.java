@@ -176,9 +176,17 @@ class SessionMachineTest {
         Link first = new Link(1, HOUR_MS);
         first.publish(1, false);
         first.act(new Answer(first.last, false, true));
-        Link second = new Link(1, HOUR_MS);
+        assertThat(new Link(1, HOUR_MS).publish(1, true)).isEqualTo(Status.AGAIN);
         nowMs += 6_000;
-        assertThat(times(second.publish(1, true))).containsExactly(906_001L);
+        assertThat(times(new Link(1, HOUR_MS).publish(1, true))).containsExactly(906_001L);
+    }
+
+    @Test
+    void aFreshMessageWithNoAnswerOutlastsConnectionsThatWereGivenUp() {
+        List<Long> given = times(new Link(1, 0).publish(1, false));
+        nowMs += 2_000;
+        assertThat(new Link(1, 0).opened.resumed()).isFalse();
+        assertThat(times(new Link(1, 0).publish(1, true))).isEqualTo(given);
     }
 
     @Test
