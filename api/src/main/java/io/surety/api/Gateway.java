@@ -8,7 +8,6 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +79,6 @@ public interface Gateway {
     CompletableFuture<byte[]> backupStep(String step, byte[] request);
 
     MqttSessions sessions();
-
-    /** Takes the way in which this server answers the others. That is called on the main loop, and must not block. */
-    OtherServers meetOtherServers(UnaryOperator<byte[]> answers);
 
     CompletableFuture<StreamRoute> route(String stream);
 

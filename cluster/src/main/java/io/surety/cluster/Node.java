@@ -9,7 +9,6 @@ import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
-import io.surety.api.OtherServers;
 import io.surety.api.RecordReport;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
@@ -22,7 +21,6 @@ import io.surety.backup.Staging;
 import io.surety.backup.StepServer;
 import io.surety.cluster.gateway.BackupRequests;
 import io.surety.cluster.gateway.ClientRequests;
-import io.surety.cluster.gateway.ServerQuestions;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
@@ -39,7 +37,6 @@ import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster, as its servers see it. */
@@ -50,7 +47,6 @@ public final class Node implements Gateway {
     private final Formation formation;
     private final NodeSettings settings;
     private final Refusals refusals = new Refusals();
-    private final ServerQuestions questions;
     private final StepServer backupSteps;
     private final Staging staging;
     private volatile @Nullable Member member;
@@ -64,8 +60,6 @@ public final class Node implements Gateway {
         this.backupSteps = new StepServer(platform);
         this.staging = new Staging(platform, settings.address(), formation, backupSteps);
         BackupRequests.serve(backupSteps, loop, () -> member().servingWith(), this::clusterId);
-        this.questions = new ServerQuestions(platform);
-        formation.onChange(questions::follow);
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
@@ -138,12 +132,6 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
-        questions.answerBy(answers);
-        return questions;
-    }
-
-    @Override
     public MqttSessions sessions() {
         return new SessionRequests(loop, () -> member().servingWith());
     }
@@ -203,7 +191,6 @@ public final class Node implements Gateway {
             staging.adopt(formation.identity().clusterId());
             member = new Member(platform, messenger, formation, settings, refusals);
             CaptureFiles.serve(member.links(), member.control());
-            questions.open(member.links());
         }
     }
 

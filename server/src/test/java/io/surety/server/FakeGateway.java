@@ -11,7 +11,6 @@ import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
-import io.surety.api.OtherServers;
 import io.surety.api.RecordReport;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
@@ -50,7 +49,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
@@ -74,7 +72,6 @@ final class FakeGateway implements Gateway {
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
-    final FakeServers servers = new FakeServers();
     final FakeSessions sessions = new FakeSessions(() -> streams().clockMs(7));
     final FakeKept kept = new FakeKept();
     final AtomicInteger batches = new AtomicInteger();
@@ -163,11 +160,6 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return beforeUpdate.get();
-    }
-
-    @Override
-    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
-        return servers.add(answers);
     }
 
     @Override

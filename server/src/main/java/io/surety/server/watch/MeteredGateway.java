@@ -12,7 +12,6 @@ import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
-import io.surety.api.OtherServers;
 import io.surety.api.RecordReport;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
@@ -27,7 +26,6 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times the batches that clients of every protocol send through a node. Nothing is paid for each reading. */
@@ -157,11 +155,6 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return node.updateStreams();
-    }
-
-    @Override
-    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
-        return node.meetOtherServers(answers);
     }
 
     @Override
