@@ -61,11 +61,11 @@ public record NodeReport(
                             NodeLoad.CODEC.read(in),
                             in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
-    /** The load comes first, so that a replica which says that it is whole has then been forced to disk, like the version that it names. */
+    /** The load comes first, so that a replica which says that it is whole has then been forced to disk, like the last resumption. */
     public static CompletableFuture<NodeReport> make(
             Platform platform,
             NodeRun run,
-            Supplier<CompletableFuture<Boolean>> mapIsNoted,
+            Supplier<CompletableFuture<Boolean>> resumptionIsNoted,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
             FeedStore feeds) {
@@ -75,7 +75,7 @@ public record NodeReport(
                 load,
                 measured -> Async.map(
                         loop,
-                        Async.then(loop, mapIsNoted.get(), _ -> feeds.secure()),
+                        Async.then(loop, resumptionIsNoted.get(), _ -> feeds.secure()),
                         held -> new NodeReport(run, platform.heapBytes(), stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(

@@ -2,6 +2,7 @@ package io.surety.control.lineage;
 
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Resumption;
 import io.surety.control.catalog.Token;
 import io.surety.control.lineage.JoinCalls.Admission;
 import io.surety.control.lineage.JoinCalls.Reply;
@@ -71,6 +72,7 @@ public final class Joining {
     private boolean whole;
     private int failures;
     private long followedVersion = -1;
+    private CompletableFuture<Boolean> resumptionIsNoted = CompletableFuture.completedFuture(true);
     private volatile Map<Long, Long> closed = Map.of();
     private volatile String obstacle = WAITING;
     private volatile LongUnaryOperator shared = _ -> Long.MAX_VALUE;
@@ -133,13 +135,18 @@ public final class Joining {
     public void follow(ControlState state) {
         if (state.map().version() != followedVersion) {
             followedVersion = state.map().version();
-            var _ = directory.note(state);
+            Token seen = Objects.requireNonNull(directory.lineage()).seen().resumption();
+            CompletableFuture<Boolean> written = directory.note(state);
+            resumptionIsNoted = seen.equals(Resumption.lastOf(state.map())) ? resumptionIsNoted : written;
         }
     }
 
-    /** Completes once a restart would remember the states so far. */
+    /** Notes the state's version. Completes once a restart would remember its last resumption, which seldom takes a wait. */
     public CompletableFuture<Boolean> noted() {
-        return control.joined() ? directory.note(control.state()) : CompletableFuture.completedFuture(true);
+        if (control.joined()) {
+            var _ = directory.note(control.state());
+        }
+        return resumptionIsNoted.copy();
     }
 
     /** Says, once, that this directory has all that the map gives it. Any other of this node's can then be done without. */
