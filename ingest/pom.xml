@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>
+      <artifactId>surety-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
       <artifactId>surety-workload</artifactId>
       <scope>test</scope>
     </dependency>

@@ -134,7 +134,7 @@ public final class HeldSlides {
     private static String cause(int partition, Hold hold) {
         return "partition " + partition + " has " + hold.readings() + " readings for the second that ended at "
                 + Instant.ofEpochSecond(hold.first()) + ", where " + hold.usual() + " are usual; it waits for "
-                + (hold.readings() < hold.needed() ? "at least " + hold.needed() : "the rest of its backlog");
+                + (hold.owing() > 0 ? "the keys that owe it (" + hold.owing() + ")" : "the rest of its backlog");
     }
 
     private List<Heard> heardWithin(long ageMs, long streamId) {

@@ -32,6 +32,12 @@ final class Retention {
         ClusterMap map = draft.map();
         for (StreamEntry stream : map.startedStreams()) {
             long blocksFloor = stream.timetable().forgottenThrough(draft.clockMs(stream));
+            // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
+            blocksFloor = Math.min(
+                    blocksFloor,
+                    Math.max(
+                            Long.MIN_VALUE + MARGIN_SLIDES,
+                            survey.onTwoDisks(FeedId.blocks(stream.id(), 0), stream.partitions())));
             List<TaskEntry> tasks = map.tasksOf(stream.id());
             for (TaskEntry task : tasks) {
                 blocksFloor = Math.min(

@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -129,18 +131,18 @@ final class Allowances {
         return known.refusing;
     }
 
-    /** A slide that has closed here lends too, for as long as another partition may hold it. With no room for another account, it says nothing of the slide. */
+    /** A slide that has closed here lends too, until every partition has closed it. With no room for another account, it says nothing of the slide. */
     LoanReply lend(Command.Lend command, BooleanSupplier hasRoom) {
         LoanRequest request = command.request();
         List<LoanReply.Statement> statements = new ArrayList<>();
         for (int i = 0; i < request.asks().size(); i++) {
             LoanRequest.Ask ask = request.asks().get(i);
             long slide = ask.slide();
-            if (slide > holds.countedAfter()
+            if (slide > holds.lendsAfter()
                     && tenure.owns(slide)
                     && ask.limit() > 0
                     && ask.limit() == lowestLimit(slide)) {
-                long saved = holds.readingsIn(slide);
+                long saved = holds.habits().readingsIn(slide);
                 long keep = Math.max(
                         saved, slide > store.closedThrough() ? command.keep().get(i) : 0);
                 boolean opens = !cutoffs.oldRules() && !accounts.containsKey(slide);
@@ -182,13 +184,21 @@ final class Allowances {
         return view(slide).refusing;
     }
 
+    /** Both ends are included. */
+    NavigableSet<Long> refusingBetween(long first, long last) {
+        NavigableSet<Long> refusing =
+                new TreeSet<>(accounts.subMap(first, last + 1).keySet());
+        refusing.removeIf(slide -> !isRefusing(slide));
+        return refusing;
+    }
+
     /** The newest slide whose allowance may have been lent or refused. Children start from their plain shares. */
     long newestDealings() {
         return accounts.isEmpty() ? Long.MIN_VALUE : accounts.lastKey();
     }
 
     void forgetClosed() {
-        Map<Long, Account> closed = accounts.headMap(holds.countedAfter(), true);
+        Map<Long, Account> closed = accounts.headMap(holds.lendsAfter(), true);
         closed.values().forEach(account -> heapBytes -= account.heapBytes());
         closed.clear();
     }

@@ -18,7 +18,7 @@ final class Closer {
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final Proposer proposer;
-    private final Lookout lookout;
+    private @Nullable Warden warden;
     private long proposedThrough = Long.MIN_VALUE;
     private long proposedFloor = Long.MIN_VALUE;
     private List<Terms> proposedTerms = List.of();
@@ -32,16 +32,29 @@ final class Closer {
         this.context = context;
         this.machine = machine;
         this.proposer = proposer;
-        lookout = new Lookout(loop, context, machine, proposer);
+    }
+
+    @Nullable
+    Hold hold() {
+        return warden == null ? null : warden.hold();
     }
 
     void leaderChanged() {
+        dismissWarden();
         restart(0);
     }
 
     void stop() {
         stopped = true;
+        dismissWarden();
         cancelTimer();
+    }
+
+    private void dismissWarden() {
+        if (warden != null) {
+            warden.stop();
+            warden = null;
+        }
     }
 
     private void restart(long delayMs) {
@@ -73,8 +86,14 @@ final class Closer {
             proposedTerms = List.copyOf(context.terms());
             proposer.hurry(new Command.Sync(), _ -> synced(), _ -> restart(RETRY_MS));
         }
-        followHold();
+        if (warden == null) {
+            warden = new Warden(loop, context, machine, proposer, () -> checkIn(0));
+        }
+        warden.review();
         long nextMs = machine.timetable().dueAtMs(machine.timetable().dueThrough(clockMs) + 1);
+        if (warden.wakeAtMs() > clockMs) {
+            nextMs = Math.min(nextMs, warden.wakeAtMs());
+        }
         long releaseAtMs = machine.releaseAtMs();
         if (releaseAtMs > clockMs) {
             nextMs = Math.min(nextMs, releaseAtMs);
@@ -104,13 +123,10 @@ final class Closer {
                 && Terms.isNewer(context.terms(), proposedTerms);
     }
 
-    private void followHold() {
-        context.holds(machine.hold());
-        lookout.look();
-    }
-
     private void synced() {
-        followHold();
+        if (warden != null) {
+            warden.review();
+        }
         if (machine.releaseAtMs() <= machine.clockMs()) {
             checkIn(0);
         }

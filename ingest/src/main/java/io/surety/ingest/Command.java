@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.ingest.format5.Sequel;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -22,9 +23,11 @@ sealed interface Command {
             case Inherit.TAG -> new Inherit(in.getSigned());
             case Import.TAG -> new Import(Extract.read(in));
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
-            case Answer.TAG -> new Answer(Sequel.Question.read(in));
+            case Answer.TAG -> new Answer(in.getSigned(), in.getLong());
             case Foresee.TAG -> new Foresee(in.getLong(), Sequel.read(in));
-            case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
+            case Recount.TAG -> new Recount(in.getSigned(), Sequel.readCounts(in));
+            case Await.TAG -> new Await(in.getSigned());
+            case ClosedEverywhere.TAG -> new ClosedEverywhere(in.getSigned());
             case Close.TAG -> new Close(in.getSigned());
             case Remember.TAG -> new Remember(RefusedRows.read(in));
             case Forget.TAG -> new Forget(RefusedRows.read(in));
@@ -70,6 +73,26 @@ sealed interface Command {
      */
     record Close(long through) implements Command {
         static final int TAG = 12;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(through);
+        }
+    }
+
+    /** The leader has found a second short, so what the slides up to this one gain is a backlog. */
+    record Await(long through) implements Command {
+        static final int TAG = 13;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(through);
+        }
+    }
+
+    /** No partition will ask for a loan for the slides up to this one. */
+    record ClosedEverywhere(long through) implements Command {
+        static final int TAG = 14;
 
         @Override
         public void write(ByteWriter out) {
@@ -128,17 +151,17 @@ sealed interface Command {
         }
     }
 
-    /** Hears of a parent's silence. Yields this partition's part of that one's {@link Sequel}. */
-    record Answer(Sequel.Question question) implements Command {
+    /** Up to format 5: hears of a parent's silence. */
+    record Answer(long fence, long silentThrough) implements Command {
         static final int TAG = 9;
 
         @Override
         public void write(ByteWriter out) {
-            question.write(out.putByte(TAG));
+            out.putByte(TAG).putSigned(fence).putLong(silentThrough);
         }
     }
 
-    /** Takes in what has followed the fence. */
+    /** Up to format 5: takes in what has followed the fence. */
     record Foresee(long askedAtMs, Sequel sequel) implements Command {
         static final int TAG = 10;
 
@@ -154,7 +177,7 @@ sealed interface Command {
 
         @Override
         public void write(ByteWriter out) {
-            Formats.writeCounts(out.putByte(TAG).putSigned(through), counts);
+            Sequel.writeCounts(out.putByte(TAG).putSigned(through), counts);
         }
     }
 

@@ -19,13 +19,16 @@ final class Formats {
     /** The first with {@link RefusedRows}. */
     static final int REFUSED_ROWS = 6;
 
+    /** The first whose leader logs each close under an {@code outage}. Before it every replica decided by one rule. */
+    static final int LOGGED_CLOSES = 6;
+
     /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
     static final int SETTLED_TERMS = 5;
 
     /** The first that frees dead keys, which changes the ids of later ones. */
     static final int FREED_KEYS = 5;
 
-    /** The first that holds the slides of a young partition, and {@link Silences}. */
+    /** The first that holds the slides of a young partition, and its silences. */
     static final int SILENCES = 5;
 
     /** The first in which held readings go to disk. */
@@ -53,14 +56,6 @@ final class Formats {
             items.add(readItem.apply(in));
         }
         return items;
-    }
-
-    static void writeCounts(ByteWriter out, List<Integer> counts) {
-        writeList(out, counts, count -> out.putVarint(count));
-    }
-
-    static List<Integer> readCounts(ByteReader in) {
-        return readList(in, _ -> in.getCount(Integer.MAX_VALUE));
     }
 
     static void writeTerms(ByteWriter out, List<Terms> terms) {

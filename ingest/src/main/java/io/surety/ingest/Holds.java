@@ -1,222 +1,232 @@
 package io.surety.ingest;
 
+import io.surety.ingest.format5.OldHolds;
+import io.surety.ingest.hold.Backlog;
+import io.surety.ingest.hold.Habits;
+import io.surety.ingest.hold.RecentCounts;
 import io.surety.protocol.Outage;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which of the slides that are due stay open, under a stream's {@code outage}. Replicated. */
+/**
+ * What every replica keeps for the sake of holds. It decides nothing: under a stream's {@code outage} a slide closes when
+ * the leader's {@link Warden} has logged that, or at its deadline. Replicated.
+ */
 final class Holds {
-    /**
-     * A slide that has readings and is due or in a silence, or that has turned some away.
-     *
-     * @param wasShort when it came due, or for want of room. Only then must it stop gaining, or stragglers would keep a hold going for ever.
-     * @param quietAtMs when it will have gained nothing for the lateness
-     */
-    private record Waiting(boolean wasShort, int readings, long quietAtMs) {}
+    /** So many of the closed slides lend, at least. */
+    static final int SLIDES_THAT_LEND = 16;
 
     private final BlockStore store;
     private final Cutoffs cutoffs;
     private final Tenure tenure;
-    private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
-    private final ClosedCounts closed;
-    private final Silences silences;
+
+    /** The due slides that the present batch has rows for, with the readings that they had before it. */
+    private final Long2IntMap touched = new Long2IntAVLTreeMap();
+
+    private Habits habits;
+    private Backlog backlog = new Backlog();
+
+    /** Null from the first entry on whose leader logs its closes. */
+    private @Nullable OldHolds old;
+
     private long dueThrough = Long.MIN_VALUE;
+    private long closedEverywhere = Long.MIN_VALUE;
+    private long lendsAfter = Long.MIN_VALUE;
 
     Holds(BlockStore store, Cutoffs cutoffs, Tenure tenure) {
         this.store = store;
         this.cutoffs = cutoffs;
         this.tenure = tenure;
-        closed = new ClosedCounts(store, cutoffs);
-        silences = new Silences(store, cutoffs, tenure, closed);
+        habits = new Habits(store, store.closedThrough());
+        old = oldHolds();
     }
 
-    /** Whether slides are open past their time, with leave to take readings. */
-    boolean any() {
-        return dueThrough > Math.max(store.closedThrough(), cutoffs.lateThrough());
+    Habits habits() {
+        return habits;
     }
 
-    /** A reading that held slides have left no room for will be sent again, so its slide waits as if it had gained. */
-    void turnedAway(long slide, long clockMs) {
-        if (any()) {
-            awaitQuiet(
-                    slide,
-                    store.rowsIn(slide),
-                    Math.max(clockMs, cutoffs.timetable().dueAtMs(slide)));
+    Backlog backlog() {
+        return backlog;
+    }
+
+    /** The rule that the entry being applied was written under, if that is the old one. */
+    @Nullable
+    OldHolds old() {
+        return old;
+    }
+
+    /** Call it as each entry begins. */
+    void follow(int version) {
+        if (old != null && version >= Formats.LOGGED_CLOSES) {
+            lendsAfter = old.countedAfter();
+            backlog.holdThrough(old.any() ? old.dueThrough() : Long.MIN_VALUE);
+            old = null;
         }
     }
 
-    /** Null if the next slide is not held. */
-    @Nullable
-    Hold current() {
-        Outage outage = cutoffs.timing().outage();
-        long first = store.closedThrough() + 1;
-        return outage == null || dueThrough < first
-                ? null
-                : new Hold(
-                        first,
-                        dueThrough,
-                        store.rowsIn(first),
-                        closed.median(),
-                        Math.max(
-                                closed.leastReadings(outage.below()),
-                                silences.keepsOpen(first, outage) ? store.rowsIn(first) + 1 : 0),
-                        first * 1000 + outage.latenessMs());
+    /** Whether slides are open past their time, with leave to take readings. One whose close is on its way does not count. */
+    boolean any() {
+        long next = Math.max(store.closedThrough(), cutoffs.lateThrough()) + 1;
+        return old != null ? old.any() : dueThrough > next || (dueThrough == next && backlog.isAwaitedIn(next));
     }
 
     /** How far the partition may close in one step, of the slides up to one that is due. */
     long releasedThrough(long due, long clockMs) {
-        long next = store.closedThrough() + 1;
-        if (next <= cutoffs.lateThrough()) {
-            return Math.min(due, cutoffs.lateThrough());
-        }
-        if (waiting.containsKey(next) || next <= dueThrough) {
-            noteGain(next, store.rowsIn(next), clockMs);
-        }
-        silences.examine(next, due, clockMs);
-        // Also those that are not due or are past the fence, which a backlog may reach first.
-        for (long slide = silences.awaitedThrough(next); slide > next; slide--) {
-            noteGain(slide, silences.rowsIn(slide), clockMs);
-        }
-        if (clockMs < releaseAtMs()) {
-            return next - 1;
-        }
-        // Empty seconds cannot raise a usual count of none, so a long run of them goes at once.
-        return closed.median() == 0 && store.rowsIn(next) == 0 ? Math.min(due, store.oldestOpen() - 1) : next;
+        return old != null
+                ? old.releasedThrough(due, clockMs)
+                : Math.clamp(cutoffs.lateThrough(), store.closedThrough(), due);
     }
 
-    /** When the next slide may close, once it is due, if no more readings come. */
+    /** When the next slide closes, once it is due, unless the leader logs its close before. */
     long releaseAtMs() {
+        if (old != null) {
+            return old.releaseAtMs();
+        }
         Outage outage = cutoffs.timing().outage();
         long next = store.closedThrough() + 1;
-        if (outage == null || next <= cutoffs.lateThrough()) {
-            return Long.MIN_VALUE;
-        }
-        if (isShort(store.rowsIn(next)) || silences.keepsOpen(next, outage)) {
-            return next * 1000 + outage.latenessMs();
-        }
-        return waiting.subMap(next, true, silences.awaitedThrough(next), true).values().stream()
-                .mapToLong(Waiting::quietAtMs)
-                .max()
-                .orElse(Long.MIN_VALUE);
+        return outage == null || next <= cutoffs.lateThrough() ? Long.MIN_VALUE : next * 1000 + outage.latenessMs();
     }
 
-    /** Notes the slides that have come due and stay open. Call it before they take another reading. */
+    /** Notes the slides that have come due. Call it before they take another reading. */
     void cameDue(long through, long clockMs) {
-        if (cutoffs.timing().outage() == null) {
-            waiting.clear();
-            dueThrough = Long.MIN_VALUE;
-        } else if (through > dueThrough) {
-            silences.cameDue(dueThrough, through, clockMs);
-            store.forEachOpen(
-                    dueThrough,
-                    through,
-                    (readings, slide) -> waiting.putIfAbsent(
-                            slide, new Waiting(isShort(readings.size()), readings.size(), Long.MIN_VALUE)));
-            dueThrough = through;
+        dueThrough = through;
+        if (old != null) {
+            old.cameDue(through, clockMs);
+        } else if (store.closedThrough() < tenure.after()
+                && through - 1 > tenure.after()
+                && cutoffs.timing().outage() != null) {
+            // Its parent may be held, by a silence that goes on here.
+            backlog.holdThrough(StreamSchema.slideOf(clockMs));
         }
     }
 
-    boolean silenceMayCrossFence() {
-        return silences.mayCrossFence();
-    }
-
-    Sequel.Question questionForHeirs() {
-        return silences.questionForHeirs();
-    }
-
-    Sequel answer(Sequel.Question question, long clockMs) {
-        return silences.answer(question, clockMs);
-    }
-
-    /** A backlog that is sent newest first reaches the children first, and shows that the rest is coming. */
-    void foresee(Sequel sequel, long askedAtMs, long clockMs) {
-        silences.foresee(sequel, askedAtMs, clockMs);
-        for (int index = 0; index < sequel.counts().size(); index++) {
-            long slide = tenure.through() + 1 + index;
-            if (silences.covers(slide)) {
-                noteGain(slide, sequel.count(index), clockMs);
-            }
+    /** A reading that held slides have left no room for will be sent again, so its slide waits as if it had gained. */
+    void turnedAway(long slide, long clockMs) {
+        if (old != null) {
+            old.turnedAway(slide, clockMs);
+        } else if (any()) {
+            backlog.expect(slide, Math.max(clockMs, cutoffs.timetable().dueAtMs(slide)));
         }
     }
 
-    void noteGains(long clockMs) {
-        store.forEachOpen(Long.MIN_VALUE, dueThrough, (readings, slide) -> noteGain(slide, readings.size(), clockMs));
+    /** Call it before a batch saves its first row of a slide. */
+    void touching(long slide) {
+        if (old == null && slide <= dueThrough) {
+            touched.putIfAbsent(slide, store.rowsIn(slide));
+        }
+    }
+
+    /** Call it after each batch. */
+    void judged(long clockMs) {
+        habits.noteArrival(clockMs, cutoffs.dueThrough(clockMs));
+        Outage outage = cutoffs.timing().outage();
+        if (outage != null && !touched.isEmpty()) {
+            RecentCounts recent = habits.recentCounts();
+            long most = recent.most();
+            // No leader has looked at a slide that waits behind others.
+            double thin = outage.below() * (double) recent.least();
+            touched.forEach((slide, before) -> {
+                boolean lacked =
+                        before < thin || backlog.hasGained(slide) || (before < most && backlog.isAwaitedIn(slide));
+                if (lacked && store.rowsIn(slide) > before) {
+                    backlog.gained(slide, clockMs);
+                }
+            });
+        }
+        touched.clear();
     }
 
     /** Call it just before the store closes these slides. */
-    void closing(long through) {
-        closed.closing(through);
-        waiting.headMap(through, true).clear();
+    void closing(long through, long clockMs) {
+        if (old != null) {
+            old.closing(through);
+        } else {
+            long unwanted = cutoffs.isBackfilling()
+                    ? through
+                    : Math.max(closedEverywhere, through - Outage.LONGEST.toSeconds());
+            lendsAfter = Math.max(lendsAfter, Math.min(unwanted, through - SLIDES_THAT_LEND));
+        }
+        Outage outage = cutoffs.timing().outage();
+        boolean expired = outage != null && through * 1000 + outage.latenessMs() <= clockMs;
+        habits.closing(
+                through, expired, old != null ? through - old.closedCounts().size() : lendsAfter);
+        backlog.forgetThrough(through);
     }
 
-    void outageAdded(Outage outage, long clockMs) {
-        closed.outageAdded(outage, clockMs);
+    long closedEverywhere() {
+        return closedEverywhere;
     }
 
-    ClosedCounts closedCounts() {
-        return closed;
+    void closedEverywhere(long through) {
+        closedEverywhere = Math.max(closedEverywhere, through);
     }
 
-    /** The slides past this one are open, or their counts have been known since they closed. */
-    long countedAfter() {
-        return closed.after();
+    /** The slides past this one are open, or their counts and loans have been known since they closed. */
+    long lendsAfter() {
+        return old != null ? old.countedAfter() : lendsAfter;
     }
 
-    /** The readings of a slide past {@link #countedAfter}. */
-    int readingsIn(long slide) {
-        return closed.readingsIn(slide);
+    /**
+     * At the leader, the counts of a backfill that a release of format 4 closed; null if none are wanted. They go through
+     * the log since replicas may not all have the blocks.
+     */
+    Command.@Nullable Recount recount(long origin) {
+        if (!cutoffs.hasOldBackfill(store.closedThrough())) {
+            return null;
+        }
+        long through = habits.closed().knownAfter();
+        IntArrayList found = new IntArrayList();
+        try {
+            for (long slide = through; slide > Math.max(origin, through - 60); slide--) {
+                found.addFirst(store.nextBlock(slide - 1) == slide ? store.sizeOf(slide) : 0);
+            }
+        } catch (MissingSlidesException _) {
+            // Older blocks are deleted or damaged. The newer ones will do.
+        }
+        return new Command.Recount(through, found);
+    }
+
+    void takeIn(Command.Recount recount) {
+        habits.closed().prepend(recount.through(), recount.counts());
+        if (old != null) {
+            old.takeIn(recount.through(), recount.counts());
+        }
     }
 
     void write(ByteWriter out) {
-        closed.write(out.putSigned(dueThrough));
-        silences.write(out);
-        Formats.writeList(
-                out,
-                List.copyOf(waiting.entrySet()),
-                entry -> out.putSigned(entry.getKey())
-                        .putBoolean(entry.getValue().wasShort)
-                        .putVarint(entry.getValue().readings)
-                        .putSigned(entry.getValue().quietAtMs));
+        out.putBoolean(old != null);
+        if (old != null) {
+            old.write(out);
+        }
+        habits.write(out.putLong(dueThrough).putLong(closedEverywhere).putLong(lendsAfter));
+        backlog.write(out);
     }
 
     void restore(ByteReader in, int version, long closedThrough) {
-        dueThrough = in.getSigned();
-        closed.restore(in, version, closedThrough);
-        silences.restore(in, version);
-        waiting.clear();
-        for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            waiting.put(in.getSigned(), new Waiting(in.getBoolean(), in.getCount(Integer.MAX_VALUE), in.getSigned()));
+        boolean current = version >= Formats.LOGGED_CLOSES;
+        habits = new Habits(store, closedThrough);
+        old = !current || in.getBoolean() ? oldHolds() : null;
+        if (old != null && version > Formats.OLDEST_VERSION) {
+            old.restore(in, version >= Formats.SILENCES, closedThrough);
+            habits.closed().prepend(closedThrough, old.closedCounts());
         }
-    }
-
-    private void noteGain(long slide, int readings, long clockMs) {
-        Waiting known = waiting.get(slide);
-        if (known == null ? readings > 0 : known.readings < readings && wasShort(slide, known)) {
-            awaitQuiet(slide, readings, clockMs);
+        dueThrough = current ? in.getLong() : Long.MIN_VALUE;
+        closedEverywhere = current ? in.getLong() : Long.MIN_VALUE;
+        lendsAfter = current ? in.getLong() : Long.MIN_VALUE;
+        if (current) {
+            habits.restore(in);
         }
+        backlog = current ? Backlog.read(in) : new Backlog();
     }
 
-    private void awaitQuiet(long slide, int readings, long fromMs) {
-        waiting.put(
-                slide, new Waiting(true, readings, fromMs + cutoffs.timetable().latenessMs(slide)));
-    }
-
-    /** A silence may be found only after its first slides have come due. */
-    private boolean wasShort(long slide, Waiting known) {
-        Outage outage = cutoffs.timing().outage();
-        return known.wasShort
-                || (outage != null
-                        && silences.covers(slide)
-                        && closed.usual().isPartial(known.readings, outage.below()));
-    }
-
-    private boolean isShort(int readings) {
-        Outage outage = cutoffs.timing().outage();
-        return outage != null && readings < closed.leastReadings(outage.below());
+    private OldHolds oldHolds() {
+        return new OldHolds(store, new OldSurroundings(cutoffs, tenure));
     }
 }

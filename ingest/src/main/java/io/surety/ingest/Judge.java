@@ -152,6 +152,7 @@ final class Judge {
                 }
             }
         }
+        holds.judged(clockMs);
         int[] unsaved = rows.toIntArray();
         long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
@@ -168,7 +169,7 @@ final class Judge {
     }
 
     /** Whether the next slide would close once it is due, but for a loan. That is no hold, and gives late rows no more time. */
-    boolean waitsOnlyForLoan(long atMs) {
+    private boolean waitsOnlyForLoan(long atMs) {
         return store.closedThrough() >= loans.freeThrough() && holds.releaseAtMs() <= atMs;
     }
 
@@ -370,6 +371,7 @@ final class Judge {
     }
 
     private void aim(Cursor cursor, long slide) {
+        holds.touching(slide);
         cursor.batchNumber = batchNumber;
         cursor.slide = slide;
         cursor.readings = store.open(slide);

@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.consensus.Group;
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.ingest.hold.RollCall;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
@@ -181,9 +182,9 @@ public final class Partition {
         return commit(new Command.Inherit(parentFence));
     }
 
-    /** Answers an ancestor's {@link PartitionContext#askHeirs}. */
-    public CompletableFuture<Sequel> answer(Sequel.Question question) {
-        return commit(new Command.Answer(question)).thenApply(Sequel.class::cast);
+    /** Answers another partition's {@link PartitionContext#callRoll}. */
+    public CompletableFuture<RollCall.Answer> answer(RollCall call) {
+        return withClock((reply, clockMs) -> reply.complete(new Rolls(context, machine).answer(call, clockMs)));
     }
 
     /** Closes a child's next slides with its parent's readings. */
@@ -205,9 +206,9 @@ public final class Partition {
         return machine.store().closedThrough();
     }
 
-    /** The slides that are kept open for their backlog, if there are any. */
+    /** At the leader, the slides that are kept open for their backlog, if there are any. */
     public @Nullable Hold hold() {
-        return machine.hold();
+        return closer.hold();
     }
 
     /** When a slide closes, unless it is held. */

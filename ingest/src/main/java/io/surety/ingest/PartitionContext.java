@@ -1,5 +1,7 @@
 package io.surety.ingest;
 
+import io.surety.ingest.hold.RollCall;
+import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +49,18 @@ public interface PartitionContext {
     /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
     CompletableFuture<byte[]> borrow(int partition, byte[] request);
 
-    /** Calls {@link Partition#answer} at the leader of each partition that this one's keys have been split into. Any may fail. */
-    default List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+    /** Calls {@link Partition#answer} at the leader of another partition of the stream. May fail. */
+    default CompletableFuture<RollCall.Answer> callRoll(int partition, RollCall call) {
+        return CompletableFuture.failedFuture(SuretyException.unavailable("partition " + partition + " is unknown"));
+    }
+
+    /** Every partition is known to have closed the slides up to this one. */
+    default long closedEverywhere() {
+        return floor();
+    }
+
+    /** The numbers of the partitions that this one's keys have been split into. */
+    default List<Integer> heirs() {
         return List.of();
     }
 }

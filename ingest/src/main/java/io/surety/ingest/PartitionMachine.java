@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.ingest.format5.OldHolds;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -12,6 +13,7 @@ import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.Spills;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -121,7 +123,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
     @Nullable
     Command preamble() {
-        return holds.closedCounts().recount(spec.origin());
+        return holds.recount(spec.origin());
     }
 
     Allowances allowances() {
@@ -139,22 +141,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 : Math.min(cutoffs.dueThrough(atMs), tenure.through());
     }
 
-    /** When a slide that is due, but still open, will close if no more readings come. Long.MAX_VALUE if there is none. */
+    /** When a slide that is due, but still open, will close with no word from the leader. Long.MAX_VALUE if there is none. */
     long releaseAtMs() {
         return closableThrough(clockMs) > store.closedThrough() ? holds.releaseAtMs() : Long.MAX_VALUE;
     }
 
-    @Nullable
-    Hold hold() {
-        return releaseAtMs() == Long.MAX_VALUE || judge.waitsOnlyForLoan(clockMs) ? null : holds.current();
-    }
-
-    boolean needsSequel() {
-        return hold() != null || holds.silenceMayCrossFence();
-    }
-
-    Sequel.Question questionForHeirs() {
-        return holds.questionForHeirs();
+    Holds holds() {
+        return holds;
     }
 
     /** The newest slide that takes no more readings, whether or not it has closed yet. */
@@ -220,6 +213,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         long closedBefore = store.closedThrough();
         unpackedInEntry = 0;
         closesInEntry = 0;
+        holds.follow(entry.version());
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         followTerms(entry, endMs);
@@ -233,7 +227,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         advanceClock(entry.clockMs());
         if (holds.any()) {
-            holds.noteGains(clockMs);
+            if (holds.old() != null) {
+                oldHolds().noteGains(clockMs);
+            }
             spiller.stowHeld(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), entry);
         }
         store.raiseFloor(safeFloor(entry.floor()));
@@ -306,9 +302,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         tenure.restore(in);
         allowances.restore(in, version);
         cutoffs.restore(in, version, allowances.terms(), clockMs);
-        if (version > Formats.OLDEST_VERSION) {
-            holds.restore(in, version, closedThrough);
-        }
+        holds.restore(in, version, closedThrough);
         loans.restore(in, version);
         store.restore(in, version > Formats.OLDEST_VERSION);
         if (version < Formats.SPILLS) {
@@ -347,9 +341,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         boolean heldNothing = cutoffs.isLiveWithoutOutage();
         cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, store.closedThrough());
         Outage outage = timing().outage();
-        if (heldNothing && outage != null && !cutoffs.oldRules()) {
-            holds.outageAdded(outage, endMs);
+        if (heldNothing && outage != null && !cutoffs.oldRules() && holds.old() != null) {
+            oldHolds().outageAdded(outage, endMs);
         }
+    }
+
+    private OldHolds oldHolds() {
+        return Objects.requireNonNull(holds.old(), "an entry has a command of an older format");
     }
 
     private void reportSize() {
@@ -384,12 +382,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 tenure.inherit(parentFence);
                 cutoffs.refusals().inherit(endMs);
             }
-            case Command.Answer(Sequel.Question question) -> {
-                // Batches later in this entry may have come before its end, so the clock stays.
-                return holds.answer(question, clockMs);
-            }
-            case Command.Foresee(long askedAtMs, Sequel sequel) -> holds.foresee(sequel, askedAtMs, endMs);
-            case Command.Recount recount -> holds.closedCounts().takeIn(recount);
+            case Command.Answer answer -> oldHolds().hearOfParentsSilence(answer.silentThrough());
+            case Command.Foresee foresee -> oldHolds().foresee(foresee.sequel(), foresee.askedAtMs(), endMs);
+            case Command.Recount recount -> holds.takeIn(recount);
+            case Command.Await(long through) -> holds.backlog().holdThrough(through);
+            case Command.ClosedEverywhere(long through) -> holds.closedEverywhere(through);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Recall(List<Spills.Returned> pages) -> {
                 pages.forEach(spills::takeBack);
@@ -451,7 +448,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** The caller has the judge recount, once for many closes, since that visits every open slide. */
     private void close(long through) {
         if (through > store.closedThrough()) {
-            holds.closing(through);
+            holds.closing(through, clockMs);
             store.closeThrough(through);
         }
     }

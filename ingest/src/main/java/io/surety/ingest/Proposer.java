@@ -135,6 +135,10 @@ final class Proposer {
         if (preamble != null) {
             waiting.addFirst(new Pending(preamble, 0, _ -> {}, _ -> {}));
         }
+        if (context.closedEverywhere() > machine.holds().closedEverywhere()) {
+            waiting.addFirst(
+                    new Pending(new Command.ClosedEverywhere(context.closedEverywhere()), 0, _ -> {}, _ -> {}));
+        }
         if (context.sealedThrough() > machine.lateThrough()) {
             // Like the clock, a seal must not overtake batches that arrived earlier.
             waiting.add(new Pending(new Command.Close(context.sealedThrough()), 0, _ -> {}, _ -> {}));

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -37,7 +36,7 @@ class OutageTest {
         long first = slide();
         run(40, _ -> 700);
         long end = slide();
-        assertThat(partition().hold()).isEqualTo(new Hold(first, end - 6, 700, 1_000, 856, first * 1000 + 120_000));
+        assertThat(partition().hold()).isEqualTo(new Hold(first, end - 6, 700, 1_000, 300, first * 1000 + 120_000));
 
         List<ReadingBatch> backlog = new ArrayList<>();
         for (long slide = first; slide < end; slide++) {
@@ -109,29 +108,6 @@ class OutageTest {
             run(1, _ -> readings);
             assertClosesOnTime();
         }
-    }
-
-    @Test
-    void chanceAloneMakesNoSecondShortButSilenceDoes() {
-        Random random = new Random(3);
-        for (int mean : List.of(10, 30, 100, 1_000)) {
-            int[] counts = IntStream.range(0, 50_000)
-                    .map(_ -> (int) Math.max(0, Math.round(random.nextGaussian(mean, Math.sqrt(mean)))))
-                    .toArray();
-            for (int next = UsualCount.SECONDS; next < counts.length; next++) {
-                long least = UsualCount.of(Arrays.copyOfRange(counts, next - UsualCount.SECONDS, next))
-                        .leastReadings(0.95);
-                assertThat(least).isBetween(mean < 1_000 ? 0L : 500L, (long) counts[next]);
-            }
-        }
-    }
-
-    @Test
-    void aFewLostSecondsDoNotPassForNoise() {
-        int[] counts = IntStream.range(0, 60)
-                .map(second -> second < 14 || second % 10 == 0 ? 0 : 10_000)
-                .toArray();
-        assertThat(UsualCount.of(counts).leastReadings(0.95)).isEqualTo(9_200);
     }
 
     @Test
@@ -237,15 +213,16 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    /** When a lull's first second is due, nothing tells it from a silence. */
     @ParameterizedTest
     @CsvSource({"4, 20", "8, 30", "8, 60", "20, 60"})
-    void aFleetWithRegularLullsIsNeverHeld(int lullSeconds, int period) {
+    void aRegularLullIsHeldOnlyIfItOutlastsTheLatenessAndThenForOneMore(int lullSeconds, int period) {
         for (int second = 0; second < 250; second++) {
-            int readings = Math.floorMod(second - 1, period) < lullSeconds ? 0 : 8;
-            stream.send(readings(slide(), 0, readings));
-            assertClosesOnTime();
-            run(1, _ -> 0);
-            assertClosesOnTime();
+            int phase = Math.floorMod(second - 1, period);
+            run(1, _ -> phase < lullSeconds ? 0 : 8);
+            if (lullSeconds <= 5 || phase < 5 || phase >= lullSeconds + 5) {
+                assertClosesOnTime();
+            }
         }
     }
 
@@ -255,9 +232,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "when they are due, the run is no longer than the fleet's usual lulls",
-            withExceptions = AssertionError.class)
     void aSilenceSavesItsFirstSecondsThoughLullsOutlastTheLateness() {
         assertSavesSilenceAfterLullsOfEightFrom(0);
     }
@@ -274,9 +248,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the lull and the seconds that close first make the usual count 0",
-            withExceptions = AssertionError.class)
     void aSilenceSoonAfterALongLullIsHeldOnceItOutlastsIt() {
         run(80, second -> Math.floorMod(second - 1, 60) < 19 ? 0 : 8);
         run(13, _ -> 8);
@@ -285,7 +256,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only its open seconds are counted", withExceptions = AssertionError.class)
     void theSecondsThatHaveClosedCountTowardsASilencesLength() {
         run(80, second -> Math.floorMod(second - 1, 30) < 8 ? 0 : 8);
 
@@ -293,9 +263,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "with over a quarter of its seconds empty, a young stream is not taken for a fleet",
-            withExceptions = AssertionError.class)
     void aSilenceAfterALullInAStreamsFirstMinuteSavesItsBacklog() {
         run(5, _ -> 8);
         run(4, _ -> 0);
@@ -343,9 +310,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a run is judged only once its first second is due, and by then three are left of it",
-            withExceptions = AssertionError.class)
     void aSilenceSavesTheRestOfABacklogThatBeganToComeBeforeItWasDue() {
         run(70, _ -> 8);
         long first = slide();
@@ -359,9 +323,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "that batch looks just like the newest part of a silence's backlog",
-            withExceptions = AssertionError.class)
     void oneThinSecondIsNotHeldThoughTheNextSixComeInOneBatch() {
         run(70, _ -> 8);
         long thin = slide();
@@ -382,9 +343,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a second that comes in time shows only that a slow sender has missed the few before it",
-            withExceptions = AssertionError.class)
     void aShortSilenceSavesABacklogOfWhichASecondThatIsNotDueOvertakesTheFirst() {
         assertSavesBacklogOvertakenBy(3, 7);
     }
@@ -431,11 +389,12 @@ class OutageTest {
     }
 
     @Test
-    void aMissedSecondOfASlowSenderWaitsOnlyForTheNext() {
-        for (int second = 0; second < 80; second++) {
+    void aMissedSecondOfASlowSenderWaitsOnlyForTheNextAndTheLateness() {
+        for (int second = 0; second < 90; second++) {
             stream.send(readings(slide() - 5, 0, second == 70 ? 0 : 5));
             run(1, _ -> 0);
-            assertThat(partition().closedThrough()).isEqualTo(slide() - (second == 70 ? 7 : 6));
+            assertThat(partition().closedThrough())
+                    .isEqualTo(slide() - (second >= 70 && second <= 75 ? second - 63 : 6));
         }
         Replay.check(stream, 0);
     }
@@ -708,13 +667,11 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its first seconds look like a burst", withExceptions = AssertionError.class)
     void outageThatIsAddedGoesByAFleetThatHasJustBegun() {
         assertGoesByWhatTheFleetHasBecome(0);
     }
 
     @Test
-    @ExpectedToFail(value = "a minute that is not steady is forgotten", withExceptions = AssertionError.class)
     void outageThatIsAddedGoesByAFleetThatHasJustShrunk() {
         assertGoesByWhatTheFleetHasBecome(PLUGS_A_SECOND);
     }
@@ -793,10 +750,10 @@ class OutageTest {
     }
 
     @Test
-    void outageThatIsAddedDoesNotHoldAFleetWhoseOpenSecondsShowThatItHasShrunk() {
+    void outageThatIsAddedDoesNotHoldAFleetWhoseClosedSecondsShowThatItHasShrunk() {
         change(Timing.of(PLUGS, null));
         runInTurns(70, 300);
-        runInTurns(4, 100);
+        runInTurns(15, 100);
         change(HOLDING);
 
         for (int second = 0; second < 70; second++) {
@@ -806,9 +763,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it looks like a fleet that has shrunk in one of its turns",
-            withExceptions = AssertionError.class)
     void aSilenceJustAfterOutageIsAddedSavesItsBacklogThoughOneSecondWasThin() {
         change(Timing.of(PLUGS, null));
         runInTurns(70, 300);

@@ -161,15 +161,15 @@ class SilenceAtFenceTest {
     /** The next second comes 300 ms after the missed one is due. */
     @ParameterizedTest
     @ValueSource(ints = {-3, -2, -1, 0})
-    void aMissedSecondOfASlowSenderWaitsOnlyForTheNextAndAnAnswer(int missed) {
+    void aMissedSecondOfASlowSenderWaitsOnlyForTheNextAnAnswerAndTheLateness(int missed) {
         split();
         runUntil(fence + missed, fleet);
         runUntil(fence + missed + 6, _ -> 0);
         assertThat(parent.closedThrough()).isEqualTo(fence + missed - 1);
 
         send(fence + missed + 1, 0, HOMES);
-        stream.host.simulation().runFor(600);
-        assertThat(parent.closedThrough()).isEqualTo(fence + missed);
+        stream.host.simulation().runFor(5_600);
+        assertThat(parent.closedThrough()).isEqualTo(Math.min(fence, fence + missed + 1));
         Replay.check(stream, 0);
     }
 
@@ -184,11 +184,11 @@ class SilenceAtFenceTest {
 
     @ParameterizedTest
     @ValueSource(ints = {-3, -2, -1, 0})
-    void fourMissedSecondsAreNotHeld(int begins) {
+    void fourMissedSecondsAreHeldOnlyUntilNoBacklogHasFollowedThem(int begins) {
         split();
         runUntil(fence + begins, fleet);
         runUntil(fence + begins + 4, _ -> 0);
-        run(3);
+        run(12);
         assertClosesOnTime();
     }
 
@@ -200,22 +200,11 @@ class SilenceAtFenceTest {
     }
 
     @Test
-    void oneChildsReadingsCanShowThatThereIsNoSilence() {
-        fleet = _ -> 7;
+    void aWholeLastSecondDoesNotWaitForTheChildren() {
         split();
-        int smaller = homesOf(1).count() < homesOf(2).count() ? 1 : 2;
-        runUntil(fence + 3, slide -> slide == fence ? 0 : 7);
-        stream.groups.get(smaller).setLeads(false);
-        stream.host.simulation().runFor(3_500);
-        assertThat(parent.closedThrough()).isEqualTo(fence);
-    }
-
-    @Test
-    void aMissedSecondDoesNotWaitForChildrenThatAnsweredBeforeItWasDue() {
-        split();
-        runUntil(fence + 5, slide -> slide == fence ? 0 : HOMES);
+        runUntil(fence + 1, fleet);
         stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
-        stream.host.simulation().runFor(1_000);
+        stream.host.simulation().runFor(5_000);
         assertThat(parent.closedThrough()).isEqualTo(fence);
     }
 
@@ -311,10 +300,6 @@ class SilenceAtFenceTest {
                     .as("the fence + %d", slide - fence)
                     .isEqualTo(Verdicts.allSaved(rows.length));
         }
-    }
-
-    private IntStream homesOf(int number) {
-        return homesOf(number, 0, fleet.applyAsInt(fence));
     }
 
     private IntStream homesOf(int number, int fromHome, int toHome) {

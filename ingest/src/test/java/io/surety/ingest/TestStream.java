@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.ingest.hold.RollCall;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -46,11 +47,13 @@ final class TestStream implements PartitionContext, Partition.Listener {
     Room room = Room.MOST;
     long shareOfFreeBytes = Long.MAX_VALUE;
     long floor = Long.MIN_VALUE;
+    long givenUpThrough = Long.MIN_VALUE;
     /** The chance that a loan request is lost, that its reply is, and that it arrives twice. */
     double loanFaults;
 
     int loanDelayMs;
     int loanRequests;
+    int rollCalls;
     int largestLoanRequestBytes;
 
     TestStream(long seed, StreamSchema schema, int partitionCount) {
@@ -149,6 +152,11 @@ final class TestStream implements PartitionContext, Partition.Listener {
     }
 
     @Override
+    public long givenUpThrough() {
+        return givenUpThrough;
+    }
+
+    @Override
     public long floor() {
         return floor;
     }
@@ -183,10 +191,21 @@ final class TestStream implements PartitionContext, Partition.Listener {
     }
 
     @Override
-    public List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+    public CompletableFuture<RollCall.Answer> callRoll(int partition, RollCall call) {
+        rollCalls++;
+        return partitions.get(partition).answer(call);
+    }
+
+    @Override
+    public long closedEverywhere() {
+        return partitions.stream().mapToLong(Partition::closedThrough).min().orElseThrow();
+    }
+
+    @Override
+    public List<Integer> heirs() {
         return specs.stream()
                 .filter(PartitionSpec::child)
-                .map(child -> partitions.get(child.partition()).answer(question))
+                .map(PartitionSpec::partition)
                 .toList();
     }
 

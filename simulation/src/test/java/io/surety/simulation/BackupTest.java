@@ -93,7 +93,6 @@ class BackupTest {
 
     /** The fleet comes back only some time after the restore, and with no backlog. */
     @Test
-    @ExpectedToFail("the rule for holds does not yet know what a restore has given up")
     void noSecondIsHeldForWhatWasGivenUp() {
         fleet.start(", partitions: 1, outage: {below: 0.95, lateness: 15m}");
         fleet.run(20);

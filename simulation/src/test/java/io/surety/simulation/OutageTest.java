@@ -65,7 +65,7 @@ class OutageTest {
 
     @Test
     void aNodeThatRestartsInAHoldServesThoughResultsHaveGoneOnWithoutItsRows() {
-        live.streamField = "outage: {below: 0.95, lateness: 15m}\n    max_rate: 120";
+        live.streamField = "outage: {below: 0.95, lateness: 15m}\n    max_rate: 360";
         live.start("outliers fallback: {rank_error: 0.45, min_coverage: 0.5}");
         live.deadPartition = 0;
         live.run(20);

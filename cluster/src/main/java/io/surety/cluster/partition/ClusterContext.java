@@ -14,8 +14,8 @@ import io.surety.dataflow.load.BatchQueue;
 import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
-import io.surety.ingest.Sequel;
 import io.surety.ingest.Terms;
+import io.surety.ingest.hold.RollCall;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Leaders;
@@ -231,11 +231,21 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
-    public List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+    public CompletableFuture<RollCall.Answer> callRoll(int partition, RollCall call) {
+        return askLeader(partition, PartitionCalls.ROLL, call);
+    }
+
+    @Override
+    public long closedEverywhere() {
+        return Math.max(blocksFloor, knownClosed);
+    }
+
+    @Override
+    public List<Integer> heirs() {
         return stream.partition(number).stream()
                 .flatMap(own -> stream.partitions().stream()
                         .filter(other -> other.number() > number && own.keys().contains(other.keys())))
-                .map(heir -> askLeader(heir.number(), PartitionCalls.SEQUEL, question))
+                .map(PartitionEntry::number)
                 .toList();
     }
 

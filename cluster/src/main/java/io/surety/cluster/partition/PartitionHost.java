@@ -118,7 +118,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         office.serve(
                 Cut.PARTITION, order -> Async.map(loop, sync(order.version()), _ -> capture.take(order.backupId())));
         office.serve(PartitionCalls.LEND, capture::lend);
-        office.serve(PartitionCalls.SEQUEL, partition::answer);
+        office.serve(PartitionCalls.ROLL, partition::answer);
         office.serve(PartitionOrders.SYNC, this::sync);
     }
 

@@ -3,8 +3,8 @@ package io.surety.cluster.services;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
-import io.surety.ingest.Sequel;
 import io.surety.ingest.Stamp;
+import io.surety.ingest.hold.RollCall;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.operators.Globals;
@@ -78,11 +78,11 @@ public final class PartitionCalls {
     public static final Method<byte[], byte[]> LEND =
             new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
 
-    public static final Method<Sequel.Question, Sequel> SEQUEL = new Method<>(
-            "sequel",
+    public static final Method<RollCall, RollCall.Answer> ROLL = new Method<>(
+            "roll",
             Network.Lane.URGENT,
-            new Codec<>((out, question) -> question.write(out), Sequel.Question::read),
-            new Codec<>((out, sequel) -> sequel.write(out), Sequel::read));
+            new Codec<>((out, call) -> call.write(out), RollCall::read),
+            new Codec<>((out, answer) -> answer.write(out), RollCall.Answer::read));
 
     public static final Method<CountsRequest, Span> COUNTS = new Method<>(
             "partition.counts",

@@ -3,9 +3,9 @@ package io.surety.simulation.checks;
 import io.surety.protocol.Outage;
 import io.surety.protocol.Verdict;
 import io.surety.reference.Reading;
+import io.surety.reference.ShortSeconds;
 import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Under {@code outage}, a reading is saved past the lateness only behind a second that may have been short, in its
@@ -21,19 +22,18 @@ import java.util.stream.LongStream;
 final class OnlyShortSecondsAreHeld {
     private static final Check CHECK = new Check(OnlyShortSecondsAreHeld.class);
 
-    /** With fewer readings a second, no second is short on its own. */
-    private static final int LEAST_USUAL = 10;
-
-    private static final int SILENCE_SECONDS = 5;
+    /** In this time a leader that works has asked its peers about a second, and logged its close. */
+    private static final int DECISION_MS = 500;
 
     private final Evidence evidence;
     private final History history;
     private final Outage outage;
     private final Set<Reading> counted;
 
-    /** For each second, when each of its readings had surely been saved. */
-    private final Map<Place, List<Long>> savedByMs = new HashMap<>();
+    /** When each reading had surely been saved. */
+    private final Map<Reading, Long> savedByMs = new HashMap<>();
 
+    private final Map<Place, Boolean> maybeShort = new HashMap<>();
     private final Map<Integer, Long> mostUsual = new HashMap<>();
 
     private OnlyShortSecondsAreHeld(Evidence evidence, Outage outage, Set<Reading> counted) {
@@ -41,14 +41,9 @@ final class OnlyShortSecondsAreHeld {
         this.history = evidence.history;
         this.outage = outage;
         this.counted = counted;
-        Map<Reading, Long> byReading = new HashMap<>();
-        counted.forEach(reading -> byReading.put(reading, Long.MAX_VALUE));
         history.attempts.stream()
                 .filter(Attempt::acknowledged)
-                .forEach(attempt -> byReading.merge(attempt.reading(), attempt.latestClockMs(), Math::min));
-        byReading.forEach((reading, atMs) -> savedByMs
-                .computeIfAbsent(Place.of(history, reading, reading.second() + 1), _ -> new ArrayList<>())
-                .add(atMs));
+                .forEach(attempt -> savedByMs.merge(attempt.reading(), attempt.latestClockMs(), Math::min));
     }
 
     static void check(Evidence evidence, Set<Reading> counted) {
@@ -65,9 +60,10 @@ final class OnlyShortSecondsAreHeld {
             long oldest = Math.floorDiv(attempt.earliestClockMs() - outage.latenessMs(), 1000);
             CHECK.require(
                     LongStream.rangeClosed(oldest, attempt.slide())
-                                    .anyMatch(slide -> mayHaveBeenShort(
-                                            Place.of(history, attempt.reading(), slide), attempt.earliestClockMs()))
-                            || mayHaveBeenImporting(place.partition(), attempt.earliestClockMs()),
+                                    .anyMatch(slide -> maybeShort.computeIfAbsent(
+                                            Place.of(history, attempt.reading(), slide), this::mayHaveBeenShort))
+                            || mayHaveBeenImporting(place.partition(), attempt.earliestClockMs())
+                            || !hadTimeToClose(attempt, place),
                     "%s was saved past the lateness, though no second up to %s was short of %s",
                     attempt,
                     place,
@@ -75,23 +71,36 @@ final class OnlyShortSecondsAreHeld {
         }
     }
 
-    private boolean mayHaveBeenShort(Place place, long clockMs) {
-        long usual = mostUsual(place);
-        long count = savedBefore(place, LateReadingsAreRefused.dueAtMs(history, place.slide()));
-        double share = outage.below() * (double) usual;
-        return (usual >= LEAST_USUAL && count < share - Math.sqrt((double) usual))
-                || (count < share && (mayBeginSilence(place, 0, clockMs) || mayBeginSilence(place, 1, clockMs)));
+    /** Until a leader has logged its close, a second takes readings. One that saved a reading was at work. */
+    private boolean hadTimeToClose(Attempt attempt, Place place) {
+        long dueAtMs = LateReadingsAreRefused.dueAtMs(history, attempt.slide());
+        return history.attempts.stream()
+                .anyMatch(other -> other.verdict() == Verdict.SAVED
+                        && other.earliestClockMs() >= dueAtMs
+                        && other.latestClockMs() + DECISION_MS < attempt.earliestClockMs()
+                        && Place.of(history, other.reading(), other.slide()).partition() == place.partition());
     }
 
-    /** Five low seconds, or all so far. A second that gained while it waited to see must also stop gaining. */
-    private boolean mayBeginSilence(Place place, int slidesLater, long clockMs) {
-        long first = place.slide() + slidesLater;
-        long last = first + SILENCE_SECONDS - 1;
+    /** By the count, for a hold that has begun to run out, or else by the brute force on what had surely come. */
+    private boolean mayHaveBeenShort(Place place) {
         long dueAtMs = LateReadingsAreRefused.dueAtMs(history, place.slide());
-        boolean gained = savedByMs.getOrDefault(place, List.of()).size() > savedBefore(place, dueAtMs);
-        long seenAtMs = gained ? dueAtMs : Math.min(clockMs, Math.max(dueAtMs, last * 1000));
-        return LongStream.rangeClosed(first, last)
-                .allMatch(slide -> 2 * savedBefore(new Place(slide, place.partition()), seenAtMs) <= mostUsual(place));
+        List<Reading> come = counted.stream()
+                .filter(reading -> reading.second() + 1 < place.slide()
+                        || savedByMs.getOrDefault(reading, Long.MAX_VALUE) < dueAtMs)
+                .toList();
+        List<Reading> own = come.stream()
+                .filter(reading -> Place.of(history, reading, place.slide()).equals(place))
+                .toList();
+        long count = own.stream()
+                .filter(reading -> reading.second() + 1 == place.slide())
+                .count();
+        double usual = (double) mostUsual(place);
+        ShortSeconds.Question question =
+                new ShortSeconds.Question(place.slide(), place.slide(), dueAtMs / 1000 + 1, outage.below(), true);
+        return count < outage.below() * usual - Math.sqrt(usual)
+                || Stream.of(own, come)
+                        .anyMatch(readings ->
+                                ShortSecondsAreHeld.modelOf(readings.stream()).isShort(question));
     }
 
     /** Its imports were in by the time that the ledger, which waits for every partition, had a result from it. */
@@ -114,11 +123,5 @@ final class OnlyShortSecondsAreHeld {
                                         ? 1
                                         : 0)))
                         .values()));
-    }
-
-    private long savedBefore(Place place, long clockMs) {
-        return savedByMs.getOrDefault(place, List.of()).stream()
-                .filter(atMs -> atMs < clockMs)
-                .count();
     }
 }

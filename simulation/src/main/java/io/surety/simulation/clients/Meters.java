@@ -3,13 +3,24 @@ package io.surety.simulation.clients;
 import io.surety.reference.Reading;
 import io.surety.simulation.setup.Dice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
-/** Meters that report every second, so that a gap shows. Now and then some or all fall silent, and later send their backlog. */
+/** Meters that keep a rhythm, so that a gap shows. Now and then some or all fall silent, and later send their backlog. */
 final class Meters {
     private static final long FIRST_HOME = -1_000_000;
 
+    /** What one meter in three does, where the others report every second. */
+    private enum Quirk {
+        NONE,
+        SKIPS,
+        SLOW,
+        CHURNS
+    }
+
     private final Dice dice;
+    private final Quirk quirk;
+    private final BitSet away = new BitSet();
     private final int count;
     private List<Reading> backlog = new ArrayList<>();
     private long lastSecond = Long.MIN_VALUE;
@@ -20,6 +31,7 @@ final class Meters {
     Meters(Dice dice, int count) {
         this.dice = dice;
         this.count = count;
+        quirk = count == 0 ? Quirk.NONE : dice.pick(List.of(Quirk.values()));
     }
 
     List<Reading> next(long clockMs) {
@@ -35,6 +47,9 @@ final class Meters {
                 silentMeters = dice.chance(0.6) ? count : count * 3 / 4;
             }
             for (int meter = 0; meter < count; meter++) {
+                if (meter % 3 == 0 && !reports(meter, second)) {
+                    continue;
+                }
                 (second <= silentThrough && meter < silentMeters ? backlog : readings)
                         .add(Reading.of(FIRST_HOME + meter / 2, meter % 2, second * 1000, dice.between(-1_000, 1_000)));
             }
@@ -46,5 +61,16 @@ final class Meters {
             sent.clear();
         }
         return readings;
+    }
+
+    private boolean reports(int meter, long second) {
+        if (quirk == Quirk.CHURNS && dice.chance(0.02)) {
+            away.flip(meter);
+        }
+        return switch (quirk) {
+            case NONE, CHURNS -> !away.get(meter);
+            case SKIPS -> dice.chance(0.85);
+            case SLOW -> (second + meter) % 4 == 0;
+        };
     }
 }

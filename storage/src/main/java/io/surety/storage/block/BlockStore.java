@@ -154,6 +154,12 @@ public final class BlockStore implements BlockSource {
         return open.isEmpty() ? Long.MAX_VALUE : open.firstLongKey();
     }
 
+    /** The first open slide past one that has readings, or Long.MAX_VALUE. */
+    public long nextOpen(long after) {
+        Long2ObjectSortedMap<SlideReadings> later = open.tailMap(after + 1);
+        return later.isEmpty() ? Long.MAX_VALUE : later.firstLongKey();
+    }
+
     /** Visits the open slides in (after, through] that have readings. */
     public void forEachOpen(long after, long through, ObjLongConsumer<SlideReadings> visitor) {
         if (after < through && oldestOpen() <= through) {

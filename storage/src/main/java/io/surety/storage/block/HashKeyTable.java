@@ -253,6 +253,11 @@ public final class HashKeyTable implements KeyTable {
         return timeMs > newestMs[id] || (sequenced && timeMs == newestMs[id] && sequence > newestSequences[id]);
     }
 
+    /** False of an id that has no key. */
+    public boolean hasReadingPast(int id, long slide) {
+        return newestMs[id] >= BlockColumns.startMs(slide + 1);
+    }
+
     /** Must be told of every reading that is saved. */
     public void noteReading(int id, long timeMs, long sequence) {
         if (isAfterNewest(id, timeMs, sequence)) {

@@ -30,6 +30,15 @@ final class PackedKeys {
                 : Arrays.binarySearch(list, id) >= 0;
     }
 
+    void markIn(long[] marks) {
+        for (int word = 0; word < bits.length; word++) {
+            marks[word] |= bits[word];
+        }
+        for (int id : list) {
+            marks[id / Long.SIZE] |= 1L << id;
+        }
+    }
+
     long heapBytes() {
         return (long) bits.length * Long.BYTES + (long) list.length * Integer.BYTES;
     }

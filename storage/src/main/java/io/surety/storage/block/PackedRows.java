@@ -68,6 +68,10 @@ final class PackedRows {
         return keys.contains(keyId);
     }
 
+    void markKeysIn(long[] bits) {
+        keys.markIn(bits);
+    }
+
     /** Takes a page off the heap. Its rows and keys still count. */
     Page spillOldest() {
         Page page = pages.removeFirst();

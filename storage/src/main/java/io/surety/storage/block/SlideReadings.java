@@ -104,6 +104,29 @@ public final class SlideReadings {
         return packed.rows() + size;
     }
 
+    /** A bit for each key id that has a reading here, even on disk. All ids are below the limit. */
+    public long[] keyBits(int idLimit) {
+        long[] bits = new long[Math.ceilDiv(idLimit, Long.SIZE)];
+        // Neighbours mostly share a word, and each would wait for the last one's store. Four rows far apart do not.
+        int quarter = size / 4;
+        for (int row = 0; row < quarter; row++) {
+            markKey(bits, row);
+            markKey(bits, row + quarter);
+            markKey(bits, row + 2 * quarter);
+            markKey(bits, row + 3 * quarter);
+        }
+        for (int row = 4 * quarter; row < size; row++) {
+            markKey(bits, row);
+        }
+        packed.markKeysIn(bits);
+        return bits;
+    }
+
+    private void markKey(long[] bits, int row) {
+        int id = stamps[row] >>> MILLISECOND_BITS;
+        bits[id >>> 6] |= 1L << id;
+    }
+
     int looseRows() {
         return size;
     }

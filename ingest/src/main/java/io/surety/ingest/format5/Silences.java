@@ -1,11 +1,10 @@
-package io.surety.ingest;
+package io.surety.ingest.format5;
 
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -17,8 +16,7 @@ final class Silences {
     private static final int MOST_SLIDES_AHEAD = 200;
 
     private final BlockStore store;
-    private final Cutoffs cutoffs;
-    private final Tenure tenure;
+    private final Surroundings around;
     private final ClosedCounts closed;
 
     /** The slide in which the newest silence ended, as far as is known. It stays, since a backlog may fill a run in any order. */
@@ -35,10 +33,9 @@ final class Silences {
     /** The sequel has all that the heirs had taken in by this time. */
     private long sequelAtMs = Long.MIN_VALUE;
 
-    Silences(BlockStore store, Cutoffs cutoffs, Tenure tenure, ClosedCounts closed) {
+    Silences(BlockStore store, Surroundings around, ClosedCounts closed) {
         this.store = store;
-        this.cutoffs = cutoffs;
-        this.tenure = tenure;
+        this.around = around;
         this.closed = closed;
     }
 
@@ -66,7 +63,7 @@ final class Silences {
 
     /** The slides up to this one must stop gaining before a slide closes, since its own readings may be the next to come. */
     long awaitedThrough(long slide) {
-        Outage outage = cutoffs.timing().outage();
+        Outage outage = around.outage();
         UsualCount usual = closed.usual();
         return outage != null && slide <= silentThrough && usual.isPartial(store.rowsIn(slide), outage.below())
                 ? Math.min(silentThrough, slide + usual.silenceSeconds())
@@ -75,10 +72,10 @@ final class Silences {
 
     /** Call it before deciding on the oldest open slide. A silence mostly begins within a second, so the next one may show it. */
     void examine(long slide, long due, long clockMs) {
-        Outage outage = cutoffs.timing().outage();
+        Outage outage = around.outage();
         boolean waited = slide == suspect;
         suspect = Long.MIN_VALUE;
-        if (outage == null || cutoffs.oldRules() || slide <= Math.max(silentThrough, tenure.after())) {
+        if (outage == null || around.oldRules() || slide <= Math.max(silentThrough, around.ownsAfter())) {
             return;
         }
         UsualCount usual = closed.usual();
@@ -94,11 +91,13 @@ final class Silences {
             } else if (waited && end <= last) {
                 noteSilenceBehindNewest(first, last, outage);
                 // A slow sender keeps to the lateness, so what fills a due slide is a silence's backlog.
-                if (first < end && end <= Math.min(due, tenure.through()) && last - first >= usual.silenceSeconds()) {
+                if (first < end
+                        && end <= Math.min(due, around.ownsThrough())
+                        && last - first >= usual.silenceSeconds()) {
                     silentThrough = last;
                 }
                 // A backlog that has reached this partition's own slides may have been to its heirs first.
-                if (slide > silentThrough && end <= tenure.through() && awaitsHeirs(last)) {
+                if (slide > silentThrough && end <= around.ownsThrough() && awaitsHeirs(last)) {
                     suspect = slide;
                 }
             }
@@ -107,40 +106,20 @@ final class Silences {
 
     /** Looks for silences that the slides in (after, due] complete, while those wait behind older ones. */
     void cameDue(long after, long due, long clockMs) {
-        Outage outage = cutoffs.timing().outage();
-        if (outage == null || cutoffs.oldRules() || due <= tenure.after()) {
+        Outage outage = around.outage();
+        if (outage == null || around.oldRules() || due <= around.ownsAfter()) {
             return;
         }
         long last = lastInSight(due, clockMs);
-        long known = Math.max(after, cutoffs.lateThrough()) - closed.usual().silenceSeconds();
+        long known = Math.max(after, around.lateThrough()) - closed.usual().silenceSeconds();
         // A child's first slides are its parent's, and only look empty.
-        for (long first = Math.max(known, Math.max(store.closedThrough(), tenure.after())) + 1; first <= due; ) {
+        for (long first = Math.max(known, Math.max(store.closedThrough(), around.ownsAfter())) + 1; first <= due; ) {
             first = followRun(first, due, last, outage) + 1;
         }
     }
 
-    /** Whether a run may go on past the fence. The heirs must then be asked before it is due, to tell their backlog from what came on time. */
-    boolean mayCrossFence() {
-        Outage outage = cutoffs.timing().outage();
-        long fence = tenure.through();
-        return outage != null
-                && fence != Tenure.UNDECIDED
-                && fence > store.closedThrough()
-                && closed.usual().isPartial(rowsIn(fence), outage.below())
-                && closed.usual().isLow(rowsIn(fence + 1), outage.below());
-    }
-
-    Sequel.Question questionForHeirs() {
-        return new Sequel.Question(tenure.through(), silentThrough);
-    }
-
-    Sequel answer(Sequel.Question question, long clockMs) {
-        silentThrough = Math.max(silentThrough, question.silentThrough());
-        long last = Math.min(StreamSchema.slideOf(clockMs), question.fence() + Sequel.SLIDES);
-        List<Integer> counts = LongStream.rangeClosed(question.fence() + 1, last)
-                .mapToObj(store::rowsIn)
-                .toList();
-        return new Sequel(Math.min(cutoffs.dueThrough(clockMs), last), counts);
+    void hearOf(long parentsSilentThrough) {
+        silentThrough = Math.max(silentThrough, parentsSilentThrough);
     }
 
     void foresee(Sequel reported, long askedAtMs, long clockMs) {
@@ -148,8 +127,8 @@ final class Silences {
         if (reported.isWhole()) {
             sequelAtMs = Math.max(sequelAtMs, askedAtMs);
         }
-        if (sequel.dueThrough() >= tenure.through()) {
-            cameDue(tenure.through(), sequel.dueThrough(), clockMs);
+        if (sequel.dueThrough() >= around.ownsThrough()) {
+            cameDue(around.ownsThrough(), sequel.dueThrough(), clockMs);
         }
     }
 
@@ -160,17 +139,17 @@ final class Silences {
                 .putLong(sequelAtMs));
     }
 
-    void restore(ByteReader in, int version) {
-        silentThrough = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
-        suspect = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
-        unbrokenAtMs = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
-        sequelAtMs = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
-        sequel = version < Formats.SILENCES ? Sequel.UNKNOWN : Sequel.read(in);
+    void restore(ByteReader in, boolean hasSilences) {
+        silentThrough = hasSilences ? in.getLong() : Long.MIN_VALUE;
+        suspect = hasSilences ? in.getLong() : Long.MIN_VALUE;
+        unbrokenAtMs = hasSilences ? in.getLong() : Long.MIN_VALUE;
+        sequelAtMs = hasSilences ? in.getLong() : Long.MIN_VALUE;
+        sequel = hasSilences ? Sequel.read(in) : Sequel.UNKNOWN;
     }
 
     /** Of an open slide, or as last reported of one past the fence. */
     int rowsIn(long slide) {
-        return slide > tenure.through() ? sequel.count(slide - tenure.through() - 1) : store.rowsIn(slide);
+        return slide > around.ownsThrough() ? sequel.count(slide - around.ownsThrough() - 1) : store.rowsIn(slide);
     }
 
     private long lastInSight(long due, long clockMs) {
@@ -178,7 +157,7 @@ final class Silences {
     }
 
     private boolean awaitsHeirs(long last) {
-        return last > tenure.through() && sequelAtMs <= unbrokenAtMs;
+        return last > around.ownsThrough() && sequelAtMs <= unbrokenAtMs;
     }
 
     /** For a run that has just been broken. One batch or answer may fill many slides, in an unknown order, so the newest counts as the first. */

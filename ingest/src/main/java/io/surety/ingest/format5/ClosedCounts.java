@@ -1,15 +1,14 @@
-package io.surety.ingest;
+package io.surety.ingest.format5;
 
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
 final class ClosedCounts {
@@ -25,7 +24,7 @@ final class ClosedCounts {
     private static final long NOT_BEGUN = Long.MAX_VALUE;
 
     private final BlockStore store;
-    private final Cutoffs cutoffs;
+    private final Surroundings around;
     private final IntArrayList counts = new IntArrayList();
 
     /** What the slides up to this one had lent is forgotten, so they lend no more, though their counts may be known. */
@@ -43,9 +42,9 @@ final class ClosedCounts {
     private UsualCount ofLive = UsualCount.NONE;
     private UsualCount ofFleet = UsualCount.NONE;
 
-    ClosedCounts(BlockStore store, Cutoffs cutoffs) {
+    ClosedCounts(BlockStore store, Surroundings around) {
         this.store = store;
-        this.cutoffs = cutoffs;
+        this.around = around;
     }
 
     /** What silences are measured against. That takes a whole minute, or a fleet that has shown itself. */
@@ -73,46 +72,31 @@ final class ClosedCounts {
         return slide > store.closedThrough() ? store.rowsIn(slide) : counts.getInt((int) (slide - knownAfter() - 1));
     }
 
-    /**
-     * At the leader, the counts of a backfill that an earlier release closed; null if none are wanted. They go through the
-     * log since replicas may not all have the blocks.
-     */
-    Command.@Nullable Recount recount(long origin) {
-        if (!cutoffs.hasOldBackfill(store.closedThrough())) {
-            return null;
-        }
-        IntArrayList found = new IntArrayList();
-        try {
-            for (long slide = knownAfter(); slide > origin && found.size() < UsualCount.SECONDS; slide--) {
-                found.addFirst(store.nextBlock(slide - 1) == slide ? store.sizeOf(slide) : 0);
-            }
-        } catch (MissingSlidesException _) {
-            // Older blocks are deleted or damaged. The newer ones will do.
-        }
-        return new Command.Recount(knownAfter(), found);
+    List<Integer> counts() {
+        return counts;
     }
 
     /** Ignored unless the slides are just before those that are known. */
-    void takeIn(Command.Recount recount) {
-        if (recount.through() == knownAfter()) {
-            counts.addAll(0, recount.counts());
-            loansForgottenThrough = Math.max(loansForgottenThrough, recount.through());
+    void takeIn(long through, List<Integer> earlier) {
+        if (through == knownAfter()) {
+            counts.addAll(0, earlier);
+            loansForgottenThrough = Math.max(loansForgottenThrough, through);
             measure(store.closedThrough());
         }
     }
 
     /** Call it just before the store closes these slides. */
     void closing(long through) {
-        begunAt = cutoffs.isBackfilling() ? NOT_BEGUN : begunAt;
+        begunAt = around.isBackfilling() ? NOT_BEGUN : begunAt;
         long keptAfter = lendingAfter(through);
-        if (!cutoffs.oldRules()) {
+        if (!around.oldRules()) {
             loansForgottenThrough = Math.max(loansForgottenThrough, keptAfter);
             // Also without an outage, which may be declared at any time.
             keptAfter = Math.min(keptAfter, through - UsualCount.SECONDS_KEPT);
         }
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
-            if (slide >= cutoffs.liveFrom() && store.rowsIn(slide) > 0) {
+            if (slide >= around.liveFrom() && store.rowsIn(slide) > 0) {
                 begunAt = Math.min(begunAt, slide);
             }
         }
@@ -137,7 +121,7 @@ final class ClosedCounts {
 
     private void keepNewest(long slides, long through) {
         counts.removeElements(0, (int) Math.max(0, counts.size() - slides));
-        if (cutoffs.oldRules()) {
+        if (around.oldRules()) {
             followOldRules();
         } else {
             keysRepeat = isFleet(UsualCount.lastMinute(since(begunAt, through)));
@@ -146,14 +130,14 @@ final class ClosedCounts {
     }
 
     void write(ByteWriter out) {
-        Formats.writeCounts(out, counts);
+        Sequel.writeCounts(out, counts);
         out.putLong(begunAt).putBoolean(keysRepeat).putLong(loansForgottenThrough);
     }
 
-    void restore(ByteReader in, int version, long closedThrough) {
+    void restore(ByteReader in, boolean hasSilences, long closedThrough) {
         counts.clear();
-        counts.addAll(Formats.readCounts(in));
-        if (version < Formats.SILENCES) {
+        counts.addAll(Sequel.readCounts(in));
+        if (!hasSilences) {
             loansForgottenThrough = Long.MIN_VALUE;
             followOldRules();
         } else {
@@ -169,17 +153,16 @@ final class ClosedCounts {
     }
 
     private long lendingAfter(long through) {
-        if (cutoffs.timing().outage() != null) {
+        if (around.outage() != null) {
             // An import may be of slides from long before the partition's clock is known.
             return Math.max(
-                    Math.min(through - UsualCount.SECONDS, cutoffs.lateThrough()),
-                    through - Outage.LONGEST.toSeconds());
+                    Math.min(through - UsualCount.SECONDS, around.lateThrough()), through - Outage.LONGEST.toSeconds());
         }
-        if (cutoffs.oldRules()) {
+        if (around.oldRules()) {
             return through;
         }
         // The change that ends a backfill may also be the one that declares an outage.
-        return through - (cutoffs.isBackfilling() ? UsualCount.SECONDS : SLIDES_THAT_LEND);
+        return through - (around.isBackfilling() ? UsualCount.SECONDS : SLIDES_THAT_LEND);
     }
 
     private boolean isFleet(int[] some) {
@@ -197,7 +180,7 @@ final class ClosedCounts {
 
     private void measure(long closedThrough) {
         ofAll = ifEnough(since(Long.MIN_VALUE, closedThrough));
-        ofLive = ifEnough(since(cutoffs.liveFrom(), closedThrough));
+        ofLive = ifEnough(since(around.liveFrom(), closedThrough));
         ofFleet = keysRepeat ? UsualCount.of(since(begunAt, closedThrough)) : UsualCount.NONE;
     }
 

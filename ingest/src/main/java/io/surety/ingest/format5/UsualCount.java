@@ -1,4 +1,4 @@
-package io.surety.ingest;
+package io.surety.ingest.format5;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.surety.ingest;
+package io.surety.ingest.format5;
 
 /**
  * The runs of empty seconds among a partition's closed ones. One that has not ended may be a silence, so it says nothing

@@ -1,4 +1,4 @@
-package io.surety.ingest;
+package io.surety.ingest.format5;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -16,24 +16,6 @@ import java.util.stream.IntStream;
 public record Sequel(long dueThrough, List<Integer> counts) {
     static final Sequel UNKNOWN = new Sequel(Long.MIN_VALUE, List.of());
 
-    /** More than the longest silence needs to show itself. */
-    static final int SLIDES = 200;
-
-    /**
-     * What a parent asks of each partition that has some of its keys.
-     *
-     * @param silentThrough where its newest silence ends. The part past the fence may be too short for a child to find.
-     */
-    public record Question(long fence, long silentThrough) {
-        public void write(ByteWriter out) {
-            out.putSigned(fence).putLong(silentThrough);
-        }
-
-        public static Question read(ByteReader in) {
-            return new Question(in.getSigned(), in.getLong());
-        }
-    }
-
     /** Whether every partition that was asked has answered. */
     boolean isWhole() {
         return dueThrough != UNKNOWN.dueThrough;
@@ -44,22 +26,28 @@ public record Sequel(long dueThrough, List<Integer> counts) {
         return index < counts.size() ? counts.get((int) index) : 0;
     }
 
-    /** With that of other keys. */
-    Sequel plus(Sequel other) {
-        return new Sequel(Math.min(dueThrough, other.dueThrough), combine(other, Integer::sum));
-    }
-
     /** With another report of the same keys. Either may lack the answer of some partition. */
     Sequel merge(Sequel other) {
         return new Sequel(Math.max(dueThrough, other.dueThrough), combine(other, Math::max));
     }
 
     public void write(ByteWriter out) {
-        Formats.writeCounts(out.putLong(dueThrough), counts);
+        writeCounts(out.putLong(dueThrough), counts);
     }
 
     public static Sequel read(ByteReader in) {
-        return new Sequel(in.getLong(), Formats.readCounts(in));
+        return new Sequel(in.getLong(), readCounts(in));
+    }
+
+    public static void writeCounts(ByteWriter out, List<Integer> counts) {
+        out.putVarint(counts.size());
+        counts.forEach(count -> out.putVarint(count));
+    }
+
+    public static List<Integer> readCounts(ByteReader in) {
+        return IntStream.range(0, in.getCount(in.remaining()))
+                .mapToObj(_ -> in.getCount(Integer.MAX_VALUE))
+                .toList();
     }
 
     private List<Integer> combine(Sequel other, IntBinaryOperator both) {

@@ -1,0 +1,91 @@
+package io.surety.ingest;
+
+import io.surety.ingest.hold.Debts;
+import io.surety.ingest.hold.Habits;
+import io.surety.ingest.hold.RecentCounts;
+import io.surety.ingest.hold.Rhythms;
+import io.surety.ingest.hold.Roll;
+import io.surety.ingest.hold.RollCall;
+import io.surety.ingest.hold.Sightings;
+import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/** At a leader, reads from the replicated state what the partition has of a second, for itself or for another. */
+final class Rolls {
+    /** A key's missing reading may have been refused in a second this far from the one that it seems to owe. */
+    private static final int SLIDES_NEARBY = Holds.SLIDES_THAT_LEND;
+
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final BlockStore store;
+
+    Rolls(PartitionContext context, PartitionMachine machine) {
+        this.context = context;
+        this.machine = machine;
+        store = machine.store();
+    }
+
+    /** @param oldestOpen the slide after the last that the rhythms know */
+    Debts debts(long slide, long oldestOpen, Rhythms rhythms, long clockMs) {
+        return new Debts(
+                store,
+                rhythms,
+                new Debts.Second(
+                        slide,
+                        habits().judgedSince(oldestOpen),
+                        knownAfter(),
+                        Math.max(slide, habits().horizon(clockMs)),
+                        machine.tenure().through(),
+                        machine.allowances().refusingBetween(slide - SLIDES_NEARBY, slide + SLIDES_NEARBY)));
+    }
+
+    Roll of(Debts debts) {
+        return of(debts.second().slide(), debts.second().since(), debts.count());
+    }
+
+    RollCall.Answer answer(RollCall call, long clockMs) {
+        long slide = call.slide();
+        if (!machine.tenure().owns(slide)) {
+            long after = Math.max(slide, Math.min(machine.tenure().after(), store.newestSlide()));
+            return new RollCall.Answer(
+                    Roll.ofHeir(store.nextOpen(after), machine.holds().backlog().lastAtMs()),
+                    LongList.of(new Sightings(store).nextOfEach(call.sought().toLongArray(), after)));
+        }
+        Roll.Keys keys = slide > store.closedThrough()
+                ? debts(slide, store.closedThrough() + 1, habits().rhythms(), clockMs)
+                        .count()
+                : Roll.Keys.settled(habits().closed().keysIn(slide));
+        return new RollCall.Answer(of(slide, call.since(), keys), LongList.of());
+    }
+
+    /** A second that has refused a reading for its rate takes no more, so it is owed nothing and lacks nothing. */
+    private Roll of(long slide, long since, Roll.Keys keys) {
+        Allowances allowances = machine.allowances();
+        boolean full = allowances.isRefusing(slide);
+        long givenUp = full ? Long.MAX_VALUE : context.givenUpThrough();
+        long readings = habits().readingsIn(slide);
+        return new Roll(
+                habits().rhythms().census(knownAfter(), since),
+                full ? Roll.Keys.settled(keys.reported()) : keys,
+                readings,
+                RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0),
+                !full && readings < allowances.allowance(slide),
+                Math.min(habits().closed().nextFilled(slide), nextOpenOrFull(slide)),
+                machine.holds().backlog().lastAtMs());
+    }
+
+    private long nextOpenOrFull(long slide) {
+        Long full = machine.allowances()
+                .refusingBetween(slide, slide + SLIDES_NEARBY)
+                .higher(slide);
+        return Math.min(store.nextOpen(slide), full == null ? Long.MAX_VALUE : full);
+    }
+
+    private long knownAfter() {
+        return Math.max(store.floor(), context.givenUpThrough());
+    }
+
+    private Habits habits() {
+        return machine.holds().habits();
+    }
+}

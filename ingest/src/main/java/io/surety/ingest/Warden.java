@@ -1,0 +1,193 @@
+package io.surety.ingest;
+
+import io.surety.ingest.hold.Backlog;
+import io.surety.ingest.hold.Debts;
+import io.surety.ingest.hold.HoldRule;
+import io.surety.ingest.hold.Rhythms;
+import io.surety.ingest.hold.Roll;
+import io.surety.platform.Loop;
+import io.surety.protocol.Outage;
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.BlockStore;
+import org.jspecify.annotations.Nullable;
+
+/** For one term as leader under a stream's {@code outage}, decides whether each second that is due closes or is held, and logs that. */
+final class Warden {
+    /** In keys and readings. A long hold is let go over several entries, each of which takes some milliseconds to decide. */
+    private static final int MOST_WORK_A_CLOSE = 1 << 20;
+
+    private static final int LEAST_WORK_A_SLIDE = 1 << 10;
+
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final BlockStore store;
+    private final Proposer proposer;
+    private final Runnable onCommit;
+    private final Rolls rolls;
+    private final Inquiry inquiry;
+    private final long ledSinceMs;
+    private @Nullable Hold hold;
+
+    /** The slide that was last found short, and when it was first found not to be, or Long.MAX_VALUE. */
+    private long shortSlide = Long.MIN_VALUE;
+
+    private long shortUntilMs;
+    private long wakeAtMs = Long.MAX_VALUE;
+    private boolean busy;
+    private boolean stopped;
+
+    /** @param onCommit is to call {@link #review} again */
+    Warden(Loop loop, PartitionContext context, PartitionMachine machine, Proposer proposer, Runnable onCommit) {
+        this.onCommit = onCommit;
+        this.context = context;
+        this.machine = machine;
+        this.proposer = proposer;
+        store = machine.store();
+        rolls = new Rolls(context, machine);
+        inquiry = new Inquiry(loop, context, machine, rolls);
+        ledSinceMs = context.clockMs();
+    }
+
+    @Nullable
+    Hold hold() {
+        return hold;
+    }
+
+    /** When the oldest held second will close if no more readings come, or Long.MAX_VALUE while it is short. */
+    long wakeAtMs() {
+        return wakeAtMs;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Call it when a second comes due, and often while one is held. */
+    void review() {
+        long nowMs = context.clockMs();
+        if (stopped || nowMs == Long.MIN_VALUE) {
+            return;
+        }
+        Outage outage = machine.timing().outage();
+        long next = store.closedThrough() + 1;
+        long due = machine.closableThrough(nowMs);
+        if (outage == null || due < next) {
+            hold = null;
+        } else if (!busy && next > machine.lateThrough()) {
+            if (next <= context.givenUpThrough()) {
+                commit(new Command.Close(Math.min(due, context.givenUpThrough())));
+            } else {
+                examine(next, outage, nowMs);
+            }
+        }
+        context.holds(hold);
+    }
+
+    private void examine(long slide, Outage outage, long nowMs) {
+        busy = true;
+        long appliedMs = machine.clockMs();
+        inquiry.judge(rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs), outage.below(), outcome -> {
+            busy = false;
+            if (!stopped && slide > Math.max(store.closedThrough(), machine.lateThrough())) {
+                decide(slide, outage, outcome, nowMs, appliedMs);
+            }
+        });
+    }
+
+    /** @param appliedMs the outcome has seen every batch that came before this time */
+    private void decide(long slide, Outage outage, Inquiry.Outcome outcome, long nowMs, long appliedMs) {
+        if (outcome.isShort() && appliedMs < machine.timetable().dueAtMs(slide)) {
+            commit(new Command.Sync());
+            return;
+        }
+        if (outcome.isShort() && outcome.sure()) {
+            noteShort(slide, nowMs);
+        } else if (!outcome.isShort()) {
+            shortUntilMs = Math.min(shortUntilMs, nowMs);
+        }
+        wakeAtMs = outcome.isShort() ? Long.MAX_VALUE : closesAtMs(slide, outcome, outage.below());
+        if (wakeAtMs <= appliedMs) {
+            commit(new Command.Close(lastReadyAfter(slide, outage.below(), nowMs)));
+        } else if (wakeAtMs <= nowMs) {
+            commit(new Command.Sync());
+        } else {
+            Roll own = outcome.own();
+            hold = new Hold(
+                    slide,
+                    machine.closableThrough(nowMs),
+                    own.readings(),
+                    Math.round(own.before().mean()),
+                    outcome.isShort() ? own.keys().owing() : 0,
+                    slide * 1000 + outage.latenessMs());
+            context.holds(hold);
+        }
+    }
+
+    private void noteShort(long slide, long nowMs) {
+        shortSlide = slide;
+        shortUntilMs = Long.MAX_VALUE;
+        if (StreamSchema.slideOf(nowMs) > backlog().heldThrough()) {
+            proposer.hurry(new Command.Await(StreamSchema.slideOf(nowMs)), _ -> {}, _ -> {});
+        }
+    }
+
+    /** Of a second that is not short. */
+    private long closesAtMs(long slide, Inquiry.Outcome outcome, double below) {
+        if (machine.allowances().isRefusing(slide)) {
+            return Long.MIN_VALUE;
+        }
+        long fromMs = lastGainMs(slide, outcome.own(), outcome.all(), below);
+        if (slide == shortSlide) {
+            fromMs = Math.max(fromMs, shortUntilMs);
+        }
+        // Senders could not get through while there was no leader, whatever the rest of the stream has.
+        if (backlog().isAwaitedIn(slide) || (outcome.mayLack() && outcome.own().readings() == 0)) {
+            fromMs = Math.max(fromMs, ledSinceMs);
+        }
+        return fromMs + machine.timetable().latenessMs(slide);
+    }
+
+    private long lastGainMs(long slide, Roll own, Roll all, double below) {
+        boolean mayBeNext = backlog().isAwaitedIn(slide) && !HoldRule.looksWhole(own, below);
+        return Math.max(backlog().gainedAtMs(slide), mayBeNext ? all.backlogAtMs() : Long.MIN_VALUE);
+    }
+
+    /** The last of the seconds that can close together with one. */
+    private long lastReadyAfter(long slide, double below, long nowMs) {
+        long due = machine.closableThrough(nowMs);
+        if (due <= slide
+                || (slide < backlog().heldThrough()
+                        && nowMs < ledSinceMs + machine.timing().latenessMs())) {
+            return slide;
+        }
+        Rhythms rhythms = machine.holds().habits().rhythms().copy();
+        long last = slide;
+        for (long work = 0; last < due && work < MOST_WORK_A_CLOSE; last++) {
+            rhythms.learnThrough(last, store, (_, _) -> {});
+            long next = last + 1;
+            Debts debts = rolls.debts(next, next, rhythms, nowMs);
+            Roll own = rolls.of(debts);
+            if (!inquiry.isPlainlyWhole(debts, own, below)
+                    || lastGainMs(next, own, own, below) + machine.timetable().latenessMs(next) > machine.clockMs()) {
+                break;
+            }
+            work += LEAST_WORK_A_SLIDE + own.fleet().keys() + own.readings();
+        }
+        return last;
+    }
+
+    private void commit(Command command) {
+        busy = true;
+        proposer.hurry(
+                command,
+                _ -> {
+                    busy = false;
+                    onCommit.run();
+                },
+                _ -> busy = false);
+    }
+
+    private Backlog backlog() {
+        return machine.holds().backlog();
+    }
+}

@@ -1,0 +1,115 @@
+package io.surety.ingest.hold;
+
+import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableSet;
+
+/** Which of a partition's keys owe one open second. It is found at once, and keeps nothing that later entries change. */
+public final class Debts {
+    /**
+     * A second, and what bears on who owes it.
+     *
+     * @param since a key that was due before this slide, and has not reported since, is no longer waited for
+     * @param knownAfter readings up to this slide say nothing
+     * @param horizon the newest slide whose readings have usually begun to come by now
+     * @param fence later readings are at the partition's heirs
+     * @param full the slides nearby that have refused readings for their rate
+     */
+    public record Second(long slide, long since, long knownAfter, long horizon, long fence, NavigableSet<Long> full) {}
+
+    /** A key's gap, which covers the second. */
+    private record Gap(int id, long home, long from, Rhythm rhythm) {
+        long lastTolerated() {
+            return from + rhythm.tolerated();
+        }
+    }
+
+    private final Second second;
+    private final BitSet owing = new BitSet();
+    private final List<Gap> pastFence = new ArrayList<>();
+    private final long[] soughtAtHeirs;
+    private final int reported;
+    private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
+    private boolean firm;
+
+    /** The rhythms are as of some earlier slide. */
+    public Debts(BlockStore store, Rhythms rhythms, Second second) {
+        this.second = second;
+        Sightings sightings = new Sightings(store);
+        BitSet here = sightings.keysIn(second.slide);
+        reported = here.cardinality();
+        int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
+        for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
+            if (isDue(rhythms.lastSlide(id), rhythms.of(id))) {
+                Rhythm rhythm = rhythms.of(id);
+                long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
+                long from = Math.max(rhythms.lastSlide(id), sightings.last(id, oldest, second.slide - 1));
+                follow(new Gap(id, sightings.fingerprint(id, 1), from, rhythm), sightings);
+            }
+        }
+        soughtAtHeirs = pastFence.stream()
+                .mapToLong(gap -> sightings.fingerprint(gap.id))
+                .toArray();
+    }
+
+    public Second second() {
+        return second;
+    }
+
+    /** By their ids. */
+    public BitSet owing() {
+        return owing;
+    }
+
+    /** The fingerprints of the keys whose gaps reach the fence. They owe nothing until {@link #hearOfHeirs}. */
+    public long[] soughtAtHeirs() {
+        return soughtAtHeirs;
+    }
+
+    /** Takes the slide of each such key's next reading, or Long.MAX_VALUE. */
+    public void hearOfHeirs(long[] nextSlides) {
+        for (int index = 0; index < nextSlides.length; index++) {
+            judge(pastFence.get(index), nextSlides[index]);
+        }
+    }
+
+    public Roll.Keys count() {
+        return new Roll.Keys(
+                reported,
+                owing.cardinality(),
+                owingByHome.values().intStream().max().orElse(0),
+                firm);
+    }
+
+    private boolean isDue(long last, Rhythm rhythm) {
+        return last > second.knownAfter
+                && rhythm.isKept()
+                && last + rhythm.shortest() <= second.slide
+                && last + rhythm.longest() >= second.since;
+    }
+
+    private void follow(Gap gap, Sightings sightings) {
+        long due = gap.from + gap.rhythm.shortest();
+        Long refusing = second.full.isEmpty() ? null : second.full.ceiling(due);
+        if (due > second.slide || (refusing != null && refusing <= gap.lastTolerated())) {
+            return;
+        }
+        long next = sightings.next(gap.id, second.slide, gap.lastTolerated());
+        if (next == Long.MAX_VALUE && gap.lastTolerated() > second.fence) {
+            pastFence.add(gap);
+        } else {
+            judge(gap, next);
+        }
+    }
+
+    private void judge(Gap gap, long next) {
+        if (next == Long.MAX_VALUE ? gap.from + gap.rhythm.longest() <= second.horizon : next > gap.lastTolerated()) {
+            owing.set(gap.id);
+            owingByHome.addTo(gap.home, 1);
+            firm |= !gap.rhythm.skips();
+        }
+    }
+}

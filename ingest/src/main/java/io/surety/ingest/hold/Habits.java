@@ -1,0 +1,107 @@
+package io.surety.ingest.hold;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** What a partition's fleet usually does. It is kept with or without an outage, which may be declared at any time. */
+public final class Habits {
+    private static final int LAGS = 61;
+
+    private final BlockStore store;
+    private Rhythms rhythms;
+    private ClosedSeconds closed;
+
+    /** How long after its end each of the newest slides got its first reading. */
+    private final LongArrayList lagsMs = new LongArrayList();
+
+    private long newestSlide = Long.MIN_VALUE;
+
+    /** The first of the slides that have closed at their deadline since one last closed before it, or Long.MIN_VALUE. */
+    private long expiredFrom = Long.MIN_VALUE;
+
+    /** Knows nothing of the slides up to one. */
+    public Habits(BlockStore store, long closedThrough) {
+        this.store = store;
+        rhythms = new Rhythms(closedThrough);
+        closed = new ClosedSeconds(closedThrough);
+    }
+
+    public Rhythms rhythms() {
+        return rhythms;
+    }
+
+    public ClosedSeconds closed() {
+        return closed;
+    }
+
+    /** Of a slide that is open or closed. */
+    public long readingsIn(long slide) {
+        return slide > store.closedThrough() ? store.rowsIn(slide) : closed.readingsIn(slide);
+    }
+
+    public RecentCounts recentCounts() {
+        return RecentCounts.before(store.closedThrough() + 1, closed::readingsIn);
+    }
+
+    /**
+     * An open slide is judged by what the fleet did before this one. That is the slide itself, but for half a minute after
+     * a hold has begun to run out, so that an outage which is a little too long loses only its first seconds.
+     */
+    public long judgedSince(long slide) {
+        return slide < expiredFrom + RecentCounts.UNPROVEN_SECONDS ? expiredFrom : slide;
+    }
+
+    /** The newest slide whose readings have usually begun to come by a time. A fleet that always lags is not silent. */
+    public long horizon(long clockMs) {
+        long lagMs =
+                lagsMs.longStream().sorted().skip(lagsMs.size() / 2).findFirst().orElse(0);
+        return Math.floorDiv(clockMs - Math.max(0, lagMs), 1000);
+    }
+
+    /** Call it after each batch. A backlog says nothing of the usual lag. */
+    public void noteArrival(long clockMs, long dueThrough) {
+        long slide = store.newestSlide();
+        if (slide > Math.max(newestSlide, dueThrough)) {
+            newestSlide = slide;
+            lagsMs.add(clockMs - slide * 1000);
+            lagsMs.removeElements(0, Math.max(0, lagsMs.size() - LAGS));
+        }
+    }
+
+    /**
+     * Call it just before the store closes these slides.
+     *
+     * @param askedAfter another partition may yet ask about the slides past this one
+     */
+    public void closing(long through, boolean expired, long askedAfter) {
+        if (!expired) {
+            expiredFrom = Long.MIN_VALUE;
+        } else if (expiredFrom == Long.MIN_VALUE) {
+            expiredFrom = store.closedThrough() + 1;
+        }
+        rhythms.learnThrough(through, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
+        closed.forgetThrough(askedAfter - RecentCounts.SECONDS - RecentCounts.UNPROVEN_SECONDS);
+    }
+
+    public long heapBytes() {
+        return rhythms.heapBytes() + closed.heapBytes();
+    }
+
+    public void write(ByteWriter out) {
+        rhythms.write(out);
+        closed.write(out);
+        RollCall.writeLongs(out, lagsMs);
+        out.putLong(newestSlide).putLong(expiredFrom);
+    }
+
+    public void restore(ByteReader in) {
+        rhythms = Rhythms.read(in);
+        closed = ClosedSeconds.read(in);
+        lagsMs.clear();
+        lagsMs.addAll(RollCall.readLongs(in));
+        newestSlide = in.getLong();
+        expiredFrom = in.getLong();
+    }
+}

@@ -1,0 +1,86 @@
+package io.surety.ingest.hold;
+
+/** Says whether a second is short. docs/ingest.md has the rule in words, and the reference module by brute force. */
+public final class HoldRule {
+    /** Fewer keys, readings or repeats than this can do anything by chance, or by hand. */
+    static final int FLEET = 20;
+
+    /** Of empty seconds that come at random, so many in a row follow a minute without any about once a year at worst. */
+    private static final int SILENCE_SECONDS = 5;
+
+    /** A stream with readings in this share of its seconds is waited for through every lull. */
+    private static final double BUSY = 0.6;
+
+    /** A partition with so many readings a second can tell by itself that most of them are missing. */
+    private static final int READINGS_TO_TELL = 10;
+
+    /** Until keys repeat, so many first seconds may be one burst of a fleet that reports seldom. */
+    private static final int SECONDS_OF_A_BURST = 15;
+
+    private HoldRule() {}
+
+    /** In a long hold even a small fleet's count is to be trusted, since what it lacks is plainly a backlog. */
+    public static boolean isShort(Roll roll, Debts.Second second, double below, boolean inLongHold) {
+        RecentCounts before = roll.before();
+        boolean countsTell =
+                before.seconds() >= (roll.fleet().repeats() >= FLEET ? RecentCounts.FEWEST_SECONDS : SECONDS_OF_A_BURST)
+                        && Math.round(before.mean() * before.seconds()) >= FLEET;
+        return roll.hasRoom()
+                && (lacksKeys(roll, below)
+                        || (countsTell && before.isFarUnder(roll.readings(), below, inLongHold ? 1 : FLEET))
+                        || (countsTell && isSilent(roll, second, below)));
+    }
+
+    /** Whether a partition holds a second whatever the others have, as it must when it alone was out of reach. */
+    public static boolean isShortAlone(Roll own, Debts.Second second, double below) {
+        return own.fleet().keys() >= FLEET
+                && own.before().mean() >= READINGS_TO_TELL
+                && isShort(own, second, Math.min(below, 0.5), false);
+    }
+
+    /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */
+    public static boolean mayLack(Roll own, Debts.Second second, double below) {
+        return own.keys().owing() > 0 || own.before().isUnderMeasure(own.readings()) || isSilent(own, second, below);
+    }
+
+    /** Whether a second has about all that is usual, and so need not wait for the backlog of others. */
+    public static boolean looksWhole(Roll own, double below) {
+        return own.readings() >= below * own.before().mean();
+    }
+
+    private static boolean lacksKeys(Roll roll, double below) {
+        Roll.Keys keys = roll.keys();
+        Roll.Fleet fleet = roll.fleet();
+        // Among keys that report on change, a few keep a rhythm by luck, so the count must bear them out.
+        if (fleet.repeats() < FLEET || !(fleet.keepsRhythm() || roll.before().isUnusuallyLow(roll.readings()))) {
+            return false;
+        }
+        if (keys.reported() == 0) {
+            return keys.owing() > 0;
+        }
+        // A key that skips will now and then skip many, and where keys come and go so do whole homes.
+        boolean byChance = (keys.owing() == 1 && !keys.firm()) || fleet.left() > 1;
+        long owing = keys.owing() - (byChance ? keys.mostOfOneHome() : 0);
+        return (double) keys.reported() / (double) (keys.reported() + owing) < below;
+    }
+
+    private static boolean isSilent(Roll roll, Debts.Second second, double below) {
+        RecentCounts before = roll.before();
+        int longest = before.longestLull();
+        // A silence mostly begins within a second. One that has outlasted every lull in closed seconds was given up.
+        if (roll.readings() >= below * (double) before.leastFilled() || before.presentLull() > longest) {
+            return false;
+        }
+        // The keys of a sparse fleet that keeps its rhythms tell its lulls from a silence better.
+        if (longest > 0 && roll.fleet().keepsRhythm()) {
+            return false;
+        }
+        long after = roll.readings() > 0 ? second.slide() : second.slide() - 1 - before.presentLull();
+        if (roll.nextFilled() == Long.MAX_VALUE) {
+            return second.horizon() - after > (before.shareFilled() >= BUSY ? 0 : longest);
+        }
+        // In a stream that never varies, a few empty seconds may be the rest of a backlog that is coming newest first.
+        boolean justEnded = before.least() == before.most() && second.horizon() <= second.slide() + SILENCE_SECONDS;
+        return roll.nextFilled() - 1 - after >= (justEnded ? 2 : SILENCE_SECONDS * (longest + 1L));
+    }
+}

@@ -1,0 +1,111 @@
+package io.surety.ingest.hold;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+
+/**
+ * All that the {@link HoldRule} needs to know of one second, in one partition or summed over several.
+ *
+ * @param hasRoom whether max_rate leaves room for another reading
+ * @param nextFilled the next slide that has readings, or Long.MAX_VALUE
+ * @param backlogAtMs when a held second last gained readings
+ */
+public record Roll(
+        Fleet fleet,
+        Keys keys,
+        long readings,
+        RecentCounts before,
+        boolean hasRoom,
+        long nextFilled,
+        long backlogAtMs) {
+    /**
+     * The keys that are known.
+     *
+     * @param repeating the keys that have reported more than once
+     * @param kept those of them that keep a rhythm
+     * @param left those that kept one until lately, and are no longer waited for
+     * @param repeats how often a key has reported again
+     */
+    public record Fleet(long keys, long repeating, long kept, long left, long repeats) {
+        boolean keepsRhythm() {
+            return 10 * kept >= 9 * Math.max(1, repeating);
+        }
+
+        private Fleet plus(Fleet other) {
+            return new Fleet(
+                    keys + other.keys,
+                    repeating + other.repeating,
+                    kept + other.kept,
+                    left + other.left,
+                    repeats + other.repeats);
+        }
+    }
+
+    /**
+     * The second's keys.
+     *
+     * @param mostOfOneHome the most that owe it and share their first column
+     * @param firm whether some key owes it that never skips
+     */
+    public record Keys(long reported, long owing, long mostOfOneHome, boolean firm) {
+        /** Of a second that takes no more readings, and so is owed none. */
+        public static Keys settled(long reported) {
+            return new Keys(reported, 0, 0, false);
+        }
+
+        private Keys plus(Keys other) {
+            return new Keys(
+                    reported + other.reported,
+                    owing + other.owing,
+                    Math.max(mostOfOneHome, other.mostOfOneHome),
+                    firm || other.firm);
+        }
+    }
+
+    /** Of a partition that has only later seconds. */
+    public static Roll ofHeir(long nextFilled, long backlogAtMs) {
+        return new Roll(
+                new Fleet(0, 0, 0, 0, 0), Keys.settled(0), 0, RecentCounts.NONE, false, nextFilled, backlogAtMs);
+    }
+
+    public Roll with(Keys other) {
+        return new Roll(fleet, other, readings, before, hasRoom, nextFilled, backlogAtMs);
+    }
+
+    public Roll withRoom() {
+        return new Roll(fleet, keys, readings, before, true, nextFilled, backlogAtMs);
+    }
+
+    public Roll plus(Roll other) {
+        return new Roll(
+                fleet.plus(other.fleet),
+                keys.plus(other.keys),
+                readings + other.readings,
+                before.plus(other.before),
+                hasRoom || other.hasRoom,
+                Math.min(nextFilled, other.nextFilled),
+                Math.max(backlogAtMs, other.backlogAtMs));
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(fleet.keys).putVarint(fleet.repeating).putVarint(fleet.kept);
+        out.putVarint(fleet.left).putVarint(fleet.repeats);
+        out.putVarint(keys.reported)
+                .putVarint(keys.owing)
+                .putVarint(keys.mostOfOneHome)
+                .putBoolean(keys.firm);
+        before.write(out.putVarint(readings));
+        out.putBoolean(hasRoom).putLong(nextFilled).putLong(backlogAtMs);
+    }
+
+    static Roll read(ByteReader in) {
+        return new Roll(
+                new Fleet(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
+                new Keys(in.getVarint(), in.getVarint(), in.getVarint(), in.getBoolean()),
+                in.getVarint(),
+                RecentCounts.read(in),
+                in.getBoolean(),
+                in.getLong(),
+                in.getLong());
+    }
+}

@@ -1,0 +1,44 @@
+package io.surety.ingest.hold;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * One partition's question to another about a second.
+ *
+ * @param since the counts are wanted of the slides before this one
+ * @param sought of an heir: see {@link Debts#soughtAtHeirs}
+ */
+public record RollCall(long slide, long since, LongList sought) {
+    /** With, for each key that was sought, the slide of its first reading, or Long.MAX_VALUE */
+    public record Answer(Roll roll, LongList nextSlides) {
+        public void write(ByteWriter out) {
+            roll.write(out);
+            writeLongs(out, nextSlides);
+        }
+
+        public static Answer read(ByteReader in) {
+            return new Answer(Roll.read(in), readLongs(in));
+        }
+    }
+
+    public void write(ByteWriter out) {
+        writeLongs(out.putSigned(slide).putSigned(since), sought);
+    }
+
+    public static RollCall read(ByteReader in) {
+        return new RollCall(in.getSigned(), in.getSigned(), readLongs(in));
+    }
+
+    static void writeLongs(ByteWriter out, LongList values) {
+        PackedLongs.write(out.putVarint(values.size()), values.toLongArray(), 0, values.size());
+    }
+
+    static LongList readLongs(ByteReader in) {
+        long[] values = new long[PackedLongs.readCount(in)];
+        PackedLongs.read(in, values, 0, values.length);
+        return LongList.of(values);
+    }
+}

@@ -1,0 +1,100 @@
+package io.surety.ingest.hold;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.Routing;
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.SlideReadings;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Finds keys in a store's open slides. It is good until the store changes. */
+public final class Sightings {
+    private final BlockStore store;
+    private final BitSet textParts = new BitSet();
+    private final Long2ObjectMap<BitSet> bySlide = new Long2ObjectOpenHashMap<>();
+
+    public Sightings(BlockStore store) {
+        this.store = store;
+        StreamSchema schema = store.schema();
+        for (int part = 0; part < schema.keyColumns().size(); part++) {
+            ColumnType partType =
+                    schema.columns().get(schema.keyColumns().get(part)).type();
+            textParts.set(part, partType.kind() == ColumnType.Kind.VARCHAR);
+        }
+    }
+
+    /** For an ancestor's {@link Debts#soughtAtHeirs}, each key's first slide past one, or Long.MAX_VALUE. */
+    public long[] nextOfEach(long[] fingerprints, long after) {
+        long[] next = new long[fingerprints.length];
+        Arrays.fill(next, Long.MAX_VALUE);
+        Long2IntMap sought = new Long2IntOpenHashMap();
+        sought.defaultReturnValue(-1);
+        for (int index = 0; index < fingerprints.length; index++) {
+            sought.put(fingerprints[index], index);
+        }
+        for (int id = 0; !sought.isEmpty() && id < store.keys().idLimit(); id++) {
+            int index = store.keys().hasReadingPast(id, after) ? sought.remove(fingerprint(id)) : -1;
+            if (index >= 0) {
+                next[index] = next(id, after, store.newestSlide());
+            }
+        }
+        return next;
+    }
+
+    BitSet keysIn(long slide) {
+        BitSet keys = bySlide.get(slide);
+        if (keys == null) {
+            SlideReadings readings = store.open(slide);
+            keys = readings == null
+                    ? new BitSet()
+                    : BitSet.valueOf(readings.keyBits(store.keys().idLimit()));
+            bySlide.put(slide, keys);
+        }
+        return keys;
+    }
+
+    /** A key's first slide in (after, through]; else some later slide if it has one past those, or Long.MAX_VALUE. */
+    long next(int id, long after, long through) {
+        if (!store.keys().hasReadingPast(id, after)) {
+            return Long.MAX_VALUE;
+        }
+        long slide = after + 1;
+        while (slide <= through && !keysIn(slide).get(id)) {
+            slide++;
+        }
+        return slide;
+    }
+
+    /** A key's last slide in [from, through], or Long.MIN_VALUE. */
+    long last(int id, long from, long through) {
+        for (long slide = through; slide >= from && store.keys().hasReadingPast(id, from - 1); slide--) {
+            if (keysIn(slide).get(id)) {
+                return slide;
+            }
+        }
+        return Long.MIN_VALUE;
+    }
+
+    /** Unlike its id, the same in every partition. */
+    long fingerprint(int id) {
+        return fingerprint(id, store.schema().keyColumns().size());
+    }
+
+    /** Of a key's first columns. */
+    long fingerprint(int id, int parts) {
+        long hash = 0;
+        for (int part = 0; part < parts; part++) {
+            hash = HashCommon.murmurHash3(hash)
+                    + (textParts.get(part)
+                            ? Routing.hashOf(store.keys().stringPart(id, part))
+                            : store.keys().longPart(id, part));
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,96 @@
+package io.surety.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.ingest.FleetTrace.Kind;
+import io.surety.ingest.FleetTrace.Order;
+import io.surety.ingest.hold.Debts;
+import io.surety.ingest.hold.HoldRule;
+import io.surety.ingest.hold.Roll;
+import io.surety.protocol.Outage;
+import io.surety.reference.ShortSeconds;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Made-up fleets of every kind, on one partition and on three. */
+class HoldRuleTest {
+    private static final Outage OUTAGE = new Outage(0.95, 300_000);
+
+    @ParameterizedTest
+    @EnumSource
+    void theBruteForceAgreesAtEverySecond(Kind kind) {
+        Set<Boolean> answers = new HashSet<>();
+        for (int seed = 0; seed < 6; seed++) {
+            FleetTrace trace = new FleetTrace(kind, List.of(4, 24, 40).get(seed % 3), 270, seed)
+                    .withOutage(seed < 3 ? 1 : 0.3, 190, 197 + 3 * seed, Order.values()[seed % 5]);
+            FleetRun run = new FleetRun(trace, 1 + 2 * (seed % 2), new Outage(0.95, 25_000));
+            ShortSeconds model = new ShortSeconds();
+            var _ = run.play(_ -> compare(run.stream, model, answers), (row, saved) -> {
+                if (saved) {
+                    model.add(
+                            List.of(trace.homes[row.key()], row.key()), run.firstSlide + row.second(), row.readings());
+                }
+            });
+            Replay.check(run.stream, 0);
+        }
+        assertThat(answers).containsOnly(false, true);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STEADY", "REALISTIC", "ALL_SKIP", "MINUTE", "TEN_SECONDS"})
+    void twentyKeysThatKeepARhythmLoseNoBacklogInAnyOrder(Kind kind) {
+        for (Order order : Order.values()) {
+            for (double share : List.of(0.3, 1.0)) {
+                FleetTrace trace =
+                        new FleetTrace(kind, 20, 700, order.name().length()).withOutage(share, 590, 620, order);
+                FleetRun run = new FleetRun(trace, 3, OUTAGE);
+                // Only half of those that stop miss the first second, which may leave it above its share.
+                var _ = run.play(
+                        _ -> {},
+                        (row, saved) -> assertThat(saved || (row.second() == 590 && share < 1))
+                                .as("%s of %s, %s", row, share, order)
+                                .isTrue());
+                assertThat(run.stream.partitions).allMatch(partition -> partition.hold() == null);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STEADY", "REALISTIC", "ALL_SKIP", "MIXED", "MINUTE", "TEN_SECONDS"})
+    void norAreTheyHeldWhileHealthy(Kind kind) {
+        for (int seed = 0; seed < 4; seed++) {
+            FleetRun run = new FleetRun(new FleetTrace(kind, seed < 3 ? 20 : 150, 400, seed), 3, OUTAGE);
+            assertThat(run.play(_ -> {}, (_, _) -> {}).ticksHeld)
+                    .as("seed %d", seed)
+                    .isZero();
+        }
+    }
+
+    /** Asks about the oldest open second, unless some partition has closed it and so is owed nothing. */
+    private static void compare(TestStream stream, ShortSeconds model, Set<Boolean> answers) {
+        long slide = stream.closedEverywhere() + 1;
+        if (stream.partitions.stream().anyMatch(partition -> partition.closedThrough() >= slide)) {
+            return;
+        }
+        PartitionMachine machine = (PartitionMachine) stream.groups.getFirst().machine;
+        Debts.Second second = new Rolls(stream, machine)
+                .debts(slide, slide, machine.holds().habits().rhythms(), stream.clockMs())
+                .second();
+        Roll roll = stream.groups.stream()
+                .map(group -> (PartitionMachine) group.machine)
+                .map(each -> new Rolls(stream, each)
+                        .of(new Debts(each.store(), each.holds().habits().rhythms(), second)))
+                .reduce(Roll::plus)
+                .orElseThrow();
+        boolean longHold = slide % 2 == 0;
+        boolean expected =
+                model.isShort(new ShortSeconds.Question(slide, second.since(), second.horizon(), 0.95, longHold));
+        assertThat(HoldRule.isShort(roll, second, 0.95, longHold))
+                .as("%s with %s", second, roll)
+                .isEqualTo(expected);
+        answers.add(expected);
+    }
+}

@@ -1,0 +1,205 @@
+package io.surety.reference;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** The manual's rule for a short second, worked out afresh each time from all the saved readings. */
+public final class ShortSeconds {
+    /**
+     * Whether a second is short.
+     *
+     * @param since the fleet is taken as it was before this second
+     * @param present the newest second whose readings should have begun to come
+     * @param longHold whether the second is in a hold that has lasted
+     */
+    public record Question(long second, long since, long present, double below, boolean longHold) {}
+
+    private record Habit(Object home, long last, long next, long shortest, long longest, boolean rhythm, long keptFor) {
+        long tolerated() {
+            return Math.max(5, longest * 3 / 2);
+        }
+
+        boolean skips() {
+            return longest >= 2 * shortest;
+        }
+
+        boolean hasLeft(Question asked) {
+            return rhythm && asked.since - last > tolerated() && asked.since - last < 300;
+        }
+
+        boolean owes(Question asked) {
+            boolean lapsed = next == Long.MAX_VALUE ? asked.present - last >= longest : next - last > tolerated();
+            return rhythm
+                    && lapsed
+                    && next > asked.second
+                    && asked.second - last >= shortest
+                    && asked.since - last <= longest;
+        }
+    }
+
+    private final Map<List<?>, NavigableSet<Long>> secondsByKey = new HashMap<>();
+    private final NavigableMap<Long, Long> counts = new TreeMap<>();
+
+    public void add(List<?> key, long second, long readings) {
+        secondsByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(second);
+        counts.merge(second, readings, Long::sum);
+    }
+
+    public boolean isShort(Question asked) {
+        List<Habit> habits = new ArrayList<>();
+        long repeats = 0;
+        for (Map.Entry<List<?>, NavigableSet<Long>> key : secondsByKey.entrySet()) {
+            List<Long> earlier = List.copyOf(key.getValue().headSet(asked.second));
+            if (!earlier.isEmpty()) {
+                Long next = key.getValue().ceiling(asked.second);
+                habits.add(habitOf(key.getKey().getFirst(), earlier, next == null ? Long.MAX_VALUE : next));
+                repeats += earlier.size() - 1;
+            }
+        }
+        List<Long> recent = LongStream.range(asked.since - 90, asked.since)
+                .mapToObj(this::count)
+                .dropWhile(count -> count == 0)
+                .skip(1)
+                .toList();
+        boolean countsTell = recent.size() >= (repeats >= 20 ? 10 : 15)
+                && recent.stream().mapToLong(Long::longValue).sum() >= 20;
+        return (repeats >= 20 && lacksKeys(asked, recent, habits))
+                || (countsTell && (lacksReadings(asked, recent) || isSilent(asked, recent, habits)));
+    }
+
+    /** Cuts a key's gaps into runs of like ones, and goes by the last run. */
+    private static Habit habitOf(Object home, List<Long> seconds, long next) {
+        NavigableSet<Long> like = new TreeSet<>();
+        boolean rhythm = false;
+        int lastUnlike = 0;
+        int proofFrom = 0;
+        for (int index = 1; index < seconds.size(); index++) {
+            long gap = seconds.get(index) - seconds.get(index - 1);
+            like.add(gap);
+            if (like.last() - like.first() > Math.max(5, like.first() / 10)) {
+                like.remove(gap);
+                rhythm &= lastUnlike == 0 || isProof(seconds.subList(proofFrom, index));
+                like = rhythm ? like : new TreeSet<>(List.of(gap));
+                proofFrom = rhythm ? index : index - 1;
+                lastUnlike = index;
+            } else if (lastUnlike == 0) {
+                rhythm |= index >= (like.last() - like.first() <= like.first() / 10 ? 2 : 4);
+            } else {
+                rhythm |= isProof(seconds.subList(proofFrom, index + 1));
+            }
+        }
+        return new Habit(
+                home,
+                seconds.getLast(),
+                next,
+                like.isEmpty() ? 0 : like.first(),
+                like.isEmpty() ? 0 : like.last(),
+                rhythm && proofFrom < seconds.size() - 1,
+                seconds.getLast() - seconds.get(proofFrom));
+    }
+
+    private static boolean isProof(List<Long> seconds) {
+        return seconds.size() > 4 && seconds.getLast() - seconds.getFirst() >= 60;
+    }
+
+    private static boolean keepsRhythm(Question asked, List<Habit> habits) {
+        long steady = habits.stream()
+                .filter(habit -> habit.rhythm && !habit.hasLeft(asked) && (!habit.skips() || habit.keptFor >= 60))
+                .count();
+        return steady > 0
+                && 10 * steady
+                        >= 9
+                                * habits.stream()
+                                        .filter(habit -> habit.shortest > 0)
+                                        .count();
+    }
+
+    private boolean lacksKeys(Question asked, List<Long> recent, List<Habit> habits) {
+        List<Habit> owing = habits.stream().filter(habit -> habit.owes(asked)).toList();
+        double least = recent.stream().mapToDouble(Long::doubleValue).min().orElse(0);
+        double mean = recent.stream().mapToLong(Long::longValue).average().orElse(0);
+        double chance = Math.max(Math.sqrt(least), mean - least) * Math.sqrt(60.0 / recent.size());
+        boolean thin = least > 0 && count(asked.second) < Math.max(1, least - chance);
+        if (owing.isEmpty() || !(thin || keepsRhythm(asked, habits))) {
+            return false;
+        }
+        long reported = secondsByKey.values().stream()
+                .filter(seconds -> seconds.contains(asked.second))
+                .count();
+        long left = habits.stream().filter(habit -> habit.hasLeft(asked)).count();
+        boolean loneSkipper = owing.size() == 1 && owing.getFirst().skips();
+        long leftOut = reported > 0 && (loneSkipper || left >= 2)
+                ? Collections.max(owing.stream()
+                        .collect(Collectors.groupingBy(Habit::home, Collectors.counting()))
+                        .values())
+                : 0;
+        return (double) reported / (double) (reported + owing.size() - leftOut) < asked.below;
+    }
+
+    private boolean lacksReadings(Question asked, List<Long> recent) {
+        int from = 0;
+        for (int index = Math.max(10, recent.size() - 30); index < recent.size(); index++) {
+            from = isFarUnder(recent.get(index), recent.subList(from, recent.size()), asked) ? index : from;
+        }
+        return isFarUnder(count(asked.second), recent.subList(from, recent.size()), asked);
+    }
+
+    private static boolean isFarUnder(long count, List<Long> recent, Question asked) {
+        if (recent.size() < 10) {
+            return false;
+        }
+        double[] usual = recent.stream()
+                .limit(Math.max(10, recent.size() - 30))
+                .mapToDouble(Long::doubleValue)
+                .sorted()
+                .toArray();
+        double least = usual[0];
+        double chance = least == usual[usual.length - 1] && (least >= 20 || asked.longHold)
+                ? 0
+                : Math.max(3 * Math.sqrt(least), 120 * (usual[usual.length / 2] - least) / usual.length);
+        return least > 0 && ((double) count + chance) / least < asked.below;
+    }
+
+    private boolean isSilent(Question asked, List<Long> recent, List<Habit> habits) {
+        String pattern = recent.stream().map(count -> count == 0 ? "." : "x").collect(Collectors.joining());
+        int lull = pattern.length() - 1 - pattern.lastIndexOf('x');
+        int longest = 0;
+        while (pattern.contains(".".repeat(longest + 1) + "x")) {
+            longest++;
+        }
+        List<Long> filled = recent.stream().filter(count -> count > 0).toList();
+        if (count(asked.second) >= asked.below * (double) Collections.min(filled)
+                || lull > longest
+                || (longest > 0 && keepsRhythm(asked, habits))) {
+            return false;
+        }
+        long first = count(asked.second) > 0 ? asked.second + 1 : asked.second - lull;
+        Long end = counts.higherKey(asked.second);
+        return end == null
+                ? asked.present - first
+                        >= (isBusy(pattern) || isBusy(pattern.substring(Math.max(0, pattern.length() - 30)))
+                                ? 0
+                                : longest)
+                : end - first
+                        >= (recent.stream().distinct().count() == 1 && asked.present - asked.second <= 5
+                                ? 2
+                                : 5L * (longest + 1));
+    }
+
+    private static boolean isBusy(String pattern) {
+        return 5 * pattern.replace(".", "").length() >= 3 * pattern.length();
+    }
+
+    private long count(long second) {
+        return counts.getOrDefault(second, 0L);
+    }
+}
