@@ -353,11 +353,11 @@ class MappedFaultsTest {
     }
 
     @Test
-    void aMessageThatWasNeverAnsweredCountsOnceWhenItIsSentAgain() throws IOException {
+    void aMessageThatWasNeverAnsweredCountsOnceWhenItIsSentAgain() throws Exception {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;
         client.publish(1, "meter", "1,1");
-        ping(client);
+        awaitTimesGiven(1);
         setClock(8_000);
         MqttClient again = connect(server);
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
@@ -631,12 +631,12 @@ class MappedFaultsTest {
     }
 
     @Test
-    void aRowThatWaitsForANewStampOutlivesItsConnection() throws IOException {
+    void aRowThatWaitsForANewStampOutlivesItsConnection() throws Exception {
         gateway.saved.put(List.of(7_000L, 1L), 1_000L);
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;
         client.publish(1, "meter", "1,1");
-        ping(client);
+        awaitTimesGiven(1);
         MqttClient again = connect(server);
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
         again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
