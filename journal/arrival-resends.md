@@ -1,5 +1,7 @@
 # A resent message with no time counted twice
 
+[Replicated sessions](replicated-mqtt-sessions.md) have since replaced this.
+
 **Found by** a review of the docs, which admitted it. Two of the examples use `time: arrival`.
 
 **How it showed.** A message that lost its connection before its answer was sent again, got a new time, and so was a new reading, even at QoS 2.
