@@ -8,7 +8,19 @@ public final class ResultsGoneException extends SuretyException {
     private final long oldest;
 
     public ResultsGoneException(long oldest) {
-        super(ErrorCode.GONE, "results before " + oldest + " are no longer retained");
+        this("results before " + oldest, oldest);
+    }
+
+    /** For a range that begins before the task's first result. */
+    public ResultsGoneException(long first, long oldest) {
+        this("the task's results begin at " + first + ", and those before " + oldest, oldest);
+    }
+
+    private ResultsGoneException(String which, long oldest) {
+        super(
+                ErrorCode.GONE,
+                which + " are no longer retained: ask for them from " + oldest
+                        + " on. A longer retain keeps more from now on");
         this.oldest = oldest;
     }
 

@@ -12,6 +12,7 @@ import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -115,6 +116,12 @@ final class IngestCommand implements Callable<Integer> {
                                 .anyMatch(each -> each.name().equals(stream)
                                         && each.clock().equals("wall")));
                 load.finish();
+            } catch (SuretyException e) {
+                if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
+                    System.err.println(
+                            "--keep-open leaves up to the stream's ahead and lateness open. If they do not fit, declare shorter ones and load again.");
+                }
+                throw e;
             } finally {
                 System.out.print(report.summary());
             }

@@ -1,5 +1,7 @@
 package io.surety.cli;
 
+import io.surety.api.ClusterStatus;
+import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import java.io.IOException;
@@ -66,16 +68,31 @@ final class ResultsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("CSV holds whole rows only. Use --format json with that --rows.");
         }
         ResultPrinter printer = new ResultPrinter(format, rowsShown);
+        boolean any = false;
         try (Results results = subscription().open()) {
             while (!System.out.checkError()) {
                 Optional<Results.Line> line = results.next();
                 if (line.isEmpty()) {
                     break;
                 }
+                any = true;
                 System.out.print(printer.render(line.get().json()));
             }
         }
+        if (!any) {
+            explainAnEarlyRange();
+        }
         return 0;
+    }
+
+    private void explainAnEarlyRange() throws IOException, InterruptedException {
+        for (ClusterStatus.TaskStatus each :
+                Documents.status(cluster.wholeCluster()).tasks()) {
+            if (each.name().equals(task) && each.first() != null && until < each.first()) {
+                System.err.println(
+                        "The first result of " + task + " is at " + each.first() + ", which is after --until.");
+            }
+        }
     }
 
     private Results.Builder subscription() throws IOException, InterruptedException {

@@ -77,7 +77,8 @@ final class ResultSubscription implements Subscription {
         long oldest = task.oldestResult();
         if (oldest > task.entry().start() + 1
                 && from <= oldest - task.entry().plan().slideSeconds()) {
-            throw new ResultsGoneException(oldest);
+            long first = task.entry().start() + 1;
+            throw from < first ? new ResultsGoneException(first, oldest) : new ResultsGoneException(oldest);
         }
     }
 
