@@ -92,7 +92,8 @@ record CsvHeader(int[] columnOfField, int namedFields) {
 
     private static int knownNames(String line, char separator, RowBuilder rows) {
         int known = 0;
-        for (StringTokenizer names = new StringTokenizer(line, separator + "\""); names.hasMoreTokens(); ) {
+        for (StringTokenizer names = new StringTokenizer(line.replace("\"", ""), String.valueOf(separator));
+                names.hasMoreTokens(); ) {
             known += rows.column(names.nextToken()) == RowBuilder.IGNORED ? 0 : 1;
         }
         // A title may hold a name among its words.

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +45,7 @@ final class CsvReadings implements TextReader {
     private long line;
     private @Nullable QuotedLines quotedLines;
     /** The lines of a record in doubt that have yet to be refused, from {@link #line} on. */
-    private Iterator<String> doubtfulLines = Collections.emptyIterator();
+    private @Nullable Iterator<String> doubtfulLines;
 
     private String doubt = "";
     private boolean oneLine;
@@ -103,8 +102,8 @@ final class CsvReadings implements TextReader {
             start();
         }
         while (rows.rows() < maxRows) {
-            if (doubtfulLines.hasNext()) {
-                refuseDoubtfulLine();
+            if (doubtfulLines != null) {
+                refuseDoubtfulLine(doubtfulLines);
                 continue;
             }
             try {
@@ -226,8 +225,9 @@ final class CsvReadings implements TextReader {
         }
     }
 
-    private void refuseDoubtfulLine() {
-        String text = doubtfulLines.next();
+    private void refuseDoubtfulLine(Iterator<String> left) {
+        String text = left.next();
+        doubtfulLines = left.hasNext() ? left : null;
         if (!text.isBlank()) {
             rows.begin(line);
             rows.refuseRow(doubt, text);

@@ -2,6 +2,7 @@ package io.surety.server.text;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.DecimalMark;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecimalMarks {
     private static final String TWO_WAYS = Chunk.TWO_WAYS
-            + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point,"
-            + " or save it with no mark between thousands";
+            + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point";
+    private static final Pattern POINTS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d*)?");
+    private static final Pattern COMMAS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3}){1,6}(\\.\\d*)?");
 
     private final DecimalMark stated;
     private final StreamSchema schema;
@@ -48,6 +50,15 @@ final class DecimalMarks {
 
     boolean isPlain(char mark) {
         return mark == plain;
+    }
+
+    /** Once the decimal mark is stated, the other may stand between thousands. */
+    String ungrouped(String number) {
+        return switch (stated) {
+            case COMMA -> POINTS_GROUP.matcher(number).matches() ? number.replace(".", "") : number;
+            case POINT -> COMMAS_GROUP.matcher(number).matches() ? number.replace(",", "") : number;
+            case UNSTATED -> number;
+        };
     }
 
     void noteWhole(int column) {

@@ -14,6 +14,9 @@ final class Numbers {
     static final String EXPONENT = "may have lost digits to its exponent: write it out";
 
     private static final String OUT_OF_RANGE = "is out of range";
+    /** Some locales write it for a hyphen. */
+    private static final char MINUS_SIGN = '−';
+
     private static final int MAX_CHARS = 1000;
     private static final Pattern ANY_FORM = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,9})?");
     private static final long[] POWERS_OF_TEN =
@@ -21,6 +24,9 @@ final class Numbers {
 
     private final DecimalMarks marks;
     private final int column;
+    // What the marks need not be asked or told again.
+    private char plainMark;
+    private boolean wholeNoted;
 
     Numbers(DecimalMarks marks, int column) {
         this.marks = marks;
@@ -50,9 +56,9 @@ final class Numbers {
             } else if (markAt < 0 && (text[at] == '.' || text[at] == ',')) {
                 markAt = at;
             } else {
-                return "+eE.,".indexOf(text[at]) < 0
+                return !isOfAnyForm(text[at])
                         ? NOT_A_NUMBER
-                        : parseAnyForm(new String(text, from, to - from), scale, rounding, values, row);
+                        : parseAnyForm(text, from, to, scale, rounding, values, row);
             }
         }
         int count = markAt < 0 ? to - start : to - start - 1;
@@ -63,17 +69,28 @@ final class Numbers {
                 || digits < 0
                 || (shift > 0 && count + shift >= MAX_DIGITS)
                 || (shift < 0 && (shift <= -MAX_DIGITS || !roundsPlainly(negative, rounding)))) {
-            return parseAnyForm(new String(text, from, to - from), scale, rounding, values, row);
+            return parseAnyForm(text, from, to, scale, rounding, values, row);
         }
         long size = shift >= 0 ? digits * POWERS_OF_TEN[shift] : divide(digits, POWERS_OF_TEN[-shift], rounding);
         values[row] = negative ? -size : size;
-        if (markAt < 0) {
-            marks.noteWhole(column);
-            return null;
-        } else if (marks.isPlain(text[markAt])) {
+        if (markAt < 0 ? wholeNoted : text[markAt] == plainMark) {
             return null;
         }
-        return marks.check(text[markAt], mayGroup(text, start, markAt, to), column);
+        return isDecimal(text, start, markAt, to) ? null : parseAnyForm(text, from, to, scale, rounding, values, row);
+    }
+
+    private boolean isDecimal(char[] text, int start, int markAt, int to) {
+        if (markAt < 0) {
+            marks.noteWhole(column);
+            wholeNoted = true;
+            return true;
+        }
+        plainMark = marks.isPlain(text[markAt]) ? text[markAt] : plainMark;
+        return marks.check(text[markAt], mayGroup(text, start, markAt, to), column) == null;
+    }
+
+    private static boolean isOfAnyForm(char character) {
+        return "+eE.,".indexOf(character) >= 0 || character == MINUS_SIGN;
     }
 
     /** Whether the one mark among the digits of text[start, to) stands where a mark between thousands could. */
@@ -101,14 +118,18 @@ final class Numbers {
                 text.charAt(markAt), !exponent && mayGroup(text.toCharArray(), start, markAt, text.length()), column);
     }
 
-    private @Nullable String parseAnyForm(String text, int scale, RoundingMode rounding, long[] values, int row) {
-        if (text.length() > MAX_CHARS) {
+    private @Nullable String parseAnyForm(
+            char[] field, int from, int to, int scale, RoundingMode rounding, long[] values, int row) {
+        if (to - from > MAX_CHARS) {
             return "is too long for a number";
         }
+        String text = marks.ungrouped(new String(field, from, to - from).replace(MINUS_SIGN, '-'));
         boolean comma = text.indexOf(',') >= 0;
         boolean point = text.indexOf('.') >= 0;
         if (!ANY_FORM.matcher(text).matches()) {
-            return comma && point ? "has a comma and a point: save it with no mark between thousands" : NOT_A_NUMBER;
+            return comma && point
+                    ? "has a comma and a point: if one stands between thousands, use the option decimal-comma or decimal-point"
+                    : NOT_A_NUMBER;
         }
         String wrongMark = checkMark(text);
         if (wrongMark != null) {

@@ -424,6 +424,20 @@ class MisreadTextTest {
         assertThat(read).containsExactly(expected.split(" "));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            COMMA | 1.500    | a 1500000
+            COMMA | −1.950,5 | a -1950500
+            COMMA | 1.50     | has a point
+            POINT | 1,950.5  | a 1950500
+            POINT | 0,500    | has a comma
+            """)
+    void aStatedMarkLetsTheOtherStandBetweenThousands(DecimalMark stated, String load, String expected)
+            throws IOException {
+        mark = stated;
+        assertThat(describe(read(CSV, "ts\tdevice\tload\n1\ta\t" + load))).containsPattern(expected + "\\b");
+    }
+
     @Test
     void aPipeThatHasShownItsDecimalPointIsReadSoUntilItShowsAComma() throws IOException {
         live = true;

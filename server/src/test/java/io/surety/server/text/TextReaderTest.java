@@ -86,6 +86,8 @@ class TextReaderTest {
                 "ts;site;id;load\n1;é;2;3,5",
                 "sep=;\n\"ts\";site;id;load\n1;é;2;3.5",
                 "ts\tsite\tid\tload\ta, b\n1\té\t2\t3.500\t",
+                "\"ts\";\"site\";\"id\";\"load\"\n\"1\";\"é\";\"2\";\"3,5\"",
+                "\"ts\"\t\"site\"\t\"id\"\t\"load\"\n1\t\"é\"\t2\t3.5",
                 "ts|site|id|load\n1|é|2|3.5",
                 "ts  site id load\n 1 é   2 3.5",
                 "\"a\nb\", ts,site,id,load\n \"c,\"\"d\" ,1,é,2,3.5",

@@ -1,0 +1,72 @@
+# A doubt is settled from the whole text
+
+## The problem
+
+The readers decided row by row, after the earlier rows had been sent. Each patch moved a threshold ([quotes and tabs](three-more-misread-files.md), [the repeated hour](repeated-hour-without-a-turn.md)), and six tests were expected to fail.
+The known issues understated it: of hourly keys with two minutes of jitter, 48% had a reading saved an hour off, with no refusal.
+
+## How to see the whole text
+
+| option | outcome |
+| --- | --- |
+| Hold back the rows in doubt | Not built. The earlier line wins an identity, so all later rows would wait too, and memory would grow with the file. |
+| Always read twice | Not built. Every clean file would pay. |
+| A strict declared dialect, with fields of several lines as an option | Not built. A valid export with an address of two lines would be refused. |
+| **Read ahead at the first doubt** | A file and a body can be opened again. That second reader keeps a summary and no rows. `--replay` copies a pipe to disk. A live pipe has only the rows so far, and the clock. |
+
+## The repeated hour
+
+The plan was to take the turn that makes a key's longest gap shortest. It failed on paper: for `01:00 02:00 02:00`, a turn and a repeated line both leave a longest gap of an hour.
+Distance from the key's usual gap tells them apart, and reduces to "the one step that is over half an hour short". That needs only a key's last eight gaps and its two shortest steps, so nothing is buffered.
+
+Percent of 2,000 random keys of each shape that have a row in that hour:
+
+| key reports | misplaced before | misplaced now | refused now, with the option named |
+| --- | --- | --- | --- |
+| every 15 minutes, jitter of 1 | 0 | 0 | 0 |
+| hourly, jitter of 2 minutes | 47.7 | 0 | 0 |
+| the same, with 5% missing | 50.5 | 0 | 11.9 |
+| every two hours | 50.9 | 0 | 0 |
+| at random, every 10 minutes on average | 1.3 | 0 | 1.4 |
+| every 40 | 34.8 | 0.8 | 51.9 |
+| every 120 | 48.0 | 0 | 86.0 |
+
+The 0.8% are random keys that look regular by chance. A regular key can write the very same rows, so no rule places both. Refusing every key that never steps back would refuse half of all hourly meters.
+
+Refusals needed a way out, or one quiet plug would block a fleet's replay, so `--doubtful-hour` is new. Three rows of an old test demanded the first hour after a gap that could as well hold the turn. They now need that option.
+A logger that posts each row as it is made has no order to go by. It used to get the first hour, which lost the second. Now the wall clock decides, if just one of the two times is on time.
+
+## Quotes
+
+The plan called a field doubtful if "an inner line parses as a reading". That misses two neighbouring rows, which have no inner line. Counting any line is too much, since a valid record's first or last line often parses as the record itself.
+So a record is in doubt if its lines, without quotes, give a reading *other than its own*. The real reader tries them, and no count of separators is left.
+
+**Cost.** Rows between two stray quotes were saved before, if they were many. They are now refused until `--quotes rows`, since the same text is a valid note.
+
+## Marks
+
+`1.500` is settled by any other number that shows the mark, before or after it. So `1,500` beside `0,25` is now read, where it was refused. The message named `--decimal-comma`, which then refused `1.500` again; a stated mark now lets the other group thousands.
+
+A full second reading would have doubled the time of every tabbed file with three decimals. Only a comma can overturn a shown point, so a search for commas comes first, and without one the survey ends at the first number under 1 or over 999.
+
+CPU time against `72fe113e`, in four runs that each alternated the two in one process. The machine was overloaded, so a few percent are noise.
+
+| text | ratio |
+| --- | --- |
+| commas | 0.98, 1.02, 1.02, 1.07 |
+| JSON lines, which now also end at a return | 0.99, 1.06, 1.07, 1.09 |
+| tabs | 1.05, 1.07, 1.08, 1.16 |
+| tabs, with every value from 1.000 to 999.999 | 2.06, 2.07, 2.16, 2.27 |
+
+Only the last needs the whole second reading, which `--decimal-point` spares. The first form told the marks of every whole number, and was about 6% slower on commas; each column now does so once.
+
+## Zone names
+
+The JDK has only today's names. A table generated from the tz database would need a generator and upkeep, and the system's files may be missing from a container. Joda-Time carries the names of each date, and is loaded only for a pattern with `z`.
+A name counts for a zone if it was in force at that time, or in the season before or after. Moscow's `MSK` of 2012 and Windhoek's `CAT` of 2010 are both right.
+
+## Found on the way
+
+- `curl -d` drops line ends, so a body passed for a header, or with `skip=1` for a title. A header alone must stay a valid empty text. Rows that are run into it always bring a digit outside the columns' names, and that is the test.
+- A header with every name in quotes was always split at commas, since quotes counted as separators and made a tie. Semicolon and tab files of that kind were refused.
+- Naming gzip in a JSON refusal loaded a class whose library the Kafka plugin lacked, and a record that was not JSON ended its task. `b5a3630a` mended that.

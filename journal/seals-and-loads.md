@@ -1,0 +1,40 @@
+# A replay is told what is closed
+
+## The problem
+
+`--replay` inferred the cluster's state from its clock. To close seconds under a long lateness it ran the clock ahead by that lateness, so a cut in the lateness made its next rows late, and on a started clock it dared not, and stalled ([more](sparse-open-seconds.md)).
+It took a clock behind its notes for a restore, so it missed a restore once the clock had moved on, and saw one in a lost call ([more](resumed-replays.md)).
+
+## The seal
+
+`{"seal": T}` is kept with the manual clock, and each partition's leader logs it as a close. The load moves the clock to its first unsent row and seals what lies before. It no longer reads the lateness at all.
+
+A seal also takes the clock to T. Every state is then one that a lateness of zero could give, so splits, changes of terms and going live needed no new rule. Whatever asked the timetable what is due asks for the later of that and the seal.
+The one exception was found by a test: a partition derives its first clock from its origin and lateness, so a stream that was started by a seal waited for ever. The origin goes by the clock alone.
+
+`close` became a seal too. It used to work out a time from the lateness on the asking node, which was the same race.
+
+`ahead` has that kind of race as well: after a cut, rows were refused as `future` and the load moved on past them. It now stops before the next move, while their seconds are open.
+
+With `--keep-open` the load used to move the clock after two million rows. Nothing can tell whether the next load continues these seconds or adds to them, and only one of the two mistakes can be undone. So it closes nothing, and `ahead` says how much stays open.
+
+## Which notes to believe
+
+| option | outcome |
+| --- | --- |
+| Notes carry a token of the controller's start | Not built. It tells apart whole runs of a cluster, and the list grows with each start. |
+| The last loads' positions in the control state | Any restore takes them back. But a list of 16 would void the notes of a daily load after 16 days. |
+| One position for each machine | Not built. Copied notes and two loads at once fork it, and going back means cutting files again. |
+| **That list, and each load's notes name the loads that it found there** | A history that has a load has all that the load saw. Nothing is cut or deleted, and the state stays bounded. |
+
+Believing only up to the recorded position does not cure the killed load: its last rows are saved and noted, but the call that would record them is lost. So the notes also hold the last position that the cluster *confirmed*. Only a restore can put the cluster behind that. Otherwise the whole file is believed.
+
+**What that cannot see.** Directories are copied between two calls of one load; the load saves more, and is killed before its next call; the copies are restored. The cluster and the notes are then byte for byte those of a load that was only killed, but for the readings themselves.
+Running the load again mends it, since open seconds are always sent. Only if something else closes them first are those rows called duplicates. `surety restore` founds a new cluster id, so it has no such case.
+
+**Cost.** Up to 1.6 kB in each update of the control state, for each stream that was replayed. Two or three more calls a load. Notes of version 2 are tied to nothing, and are believed unless the clock is behind them.
+
+## On real processes
+
+Three nodes of 700 MB, six partitions, `lateness: 1d`, a started clock, 86,400 rows. The load was killed, and run again while a node was killed and the lateness cut to 5 s: 74,160 saved, 12,240 duplicates, none refused, and 24 exact results. A third run gave 86,400 duplicates.
+Three loads with `--keep-open` left 50,400 seconds of 604,800 rows open, and all 84 results were exact after one `close`.
