@@ -55,6 +55,8 @@ and a partition that lacks them waits. It costs one byte in a decision, and no c
 
 `models/directory-tokens.pml` holds in 3.5 million states, and fails without each of seven parts. `models/control-directories.pml` holds in 55,000, and fails without each of four. Both cover copies of stopped nodes only.
 `DirectoryTokensTest` plays such copies, power loss at each moment of a start, and crash loops. `StoredDataTest` does the last at an upgrade from each release.
+On four real processes, directories of all three releases were upgraded, and their copies gone back to. Mixed copies named their conflict, and given-up, old and empty ones were refilled, once through a kill.
+In a throwaway simulation, 200 nodes served 1.1 s after a stop of all, and 0.9 s after one with two old disks, which alone were set aside.
 
 ## Cost
 

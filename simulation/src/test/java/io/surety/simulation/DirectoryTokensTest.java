@@ -91,6 +91,20 @@ class DirectoryTokensTest extends Restoring {
         assertGoesOnAfter(2);
     }
 
+    /** Without its lineage, the log that is left would be let in unchecked. */
+    @Test
+    void settingAsideIsFinishedIfPowerFailsHalfwayThrough() {
+        start(1, 3);
+        SimulatedDisk.Copy givenUp = giveUpAHistory().getFirst();
+        stop(0);
+        cluster.machine(0).disk().restore(givenUp);
+        cluster.machine(0).boot().disk().move("lineage", "set-aside/moving/lineage");
+        losePowerAfter(0, 0);
+
+        assertGoesOnAfter(17);
+        assertThat(cluster.machine(0).disk().paths()).anyMatch(path -> path.matches("set-aside/[-0-9]+/raft/.*"));
+    }
+
     @Test
     void copiesThatWereMadeInTurnStartOnlyIfTheyAreDeclaredToFit() {
         start(1, 3);

@@ -45,10 +45,6 @@ public final class StoredGroup {
         return snapshotDamaged || endsAfterGap;
     }
 
-    public boolean hasLog() {
-        return last().index() > 0;
-    }
-
     long snapshotIndex() {
         return base.index();
     }
