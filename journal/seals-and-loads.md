@@ -27,12 +27,16 @@ With `--keep-open` the load used to move the clock after two million rows. Nothi
 | One position for each machine | Not built. Copied notes and two loads at once fork it, and going back means cutting files again. |
 | **That list, and each load's notes name the loads that it found there** | A history that has a load has all that the load saw. Nothing is cut or deleted, and the state stays bounded. |
 
-Believing only up to the recorded position does not cure the killed load: its last rows are saved and noted, but the call that would record them is lost. So the notes also hold the last position that the cluster *confirmed*. Only a restore can put the cluster behind that. Otherwise the whole file is believed.
+Believing only up to the recorded position does not cure the killed load: its last rows are saved and noted, but the call that would record them is lost. So the notes also hold the last position that the cluster *confirmed*. A cluster that is behind that has gone back.
 
-**What that cannot see.** Directories are copied between two calls of one load; the load saves more, and is killed before its next call; the copies are restored. The cluster and the notes are then byte for byte those of a load that was only killed, but for the readings themselves.
-Running the load again mends it, since open seconds are always sent. Only if something else closes them first are those rows called duplicates. `surety restore` founds a new cluster id, so it has no such case.
+**A wrong guess.** At first the whole file was believed otherwise. That misses a backup between two calls of a load that dies before the next, which I took for a rare coincidence.
+An independent test showed it to be the ordinary disaster: backups are online, and the loader is lost with the cluster. It had 491,520 rows called duplicates, of which the cluster held 119,335.
+The loader cannot tell that from a kill, but the cluster knows when it may have gone back. A restore, a start of all nodes and a removal that gives up history now mark its loads `interrupted`, and such a load is believed only up to its position.
+After a plain restart of all nodes, a killed load's last rows are therefore unknown, if other files closed them first, and need `--skip-old`.
 
-**Cost.** Up to 1.6 kB in each update of the control state, for each stream that was replayed. Two or three more calls a load. Notes of version 2 are tied to nothing, and are believed unless the clock is behind them.
+The same test could not resume a load after `surety restore`, since notes are filed by cluster id. A load's id is random, so the loads that the cluster names are now looked for in the neighbouring directories too.
+
+**Cost.** Up to 2 kB in each update of the control state, for each stream that was replayed. Two or three more calls a load. Notes of version 2 are tied to nothing, and are believed unless the clock is behind them.
 
 ## On real processes
 

@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param loads the latest that have called it, oldest first
  */
 public record ClockState(@Nullable BigDecimal now, @Nullable Long closed, List<Load> loads) {
-    /** How far a load has come, and where it took the clock. A restore takes this back with the readings. */
-    public record Load(long id, long position, long nowMs, long closed) {}
+    /**
+     * How far a load has come, and where it took the clock. A restore takes this back with the readings.
+     *
+     * @param interrupted whether the cluster may have gone back since, and so lack what the load saved past that position
+     */
+    public record Load(long id, long position, long nowMs, long closed, boolean interrupted) {}
 
     public static final ClockState UNSTARTED = new ClockState(null, null, List.of());
 

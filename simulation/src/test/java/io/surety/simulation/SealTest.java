@@ -109,7 +109,21 @@ class SealTest {
         assertThat(move(new ClockMove(null, START, new ClockMove.Progress(20, 40)))
                         .loads())
                 .hasSize(16)
-                .endsWith(new ClockState.Load(20, 50, (START + 20) * 1000, START + 20));
+                .endsWith(new ClockState.Load(20, 50, (START + 20) * 1000, START + 20, false));
+    }
+
+    @Test
+    void aStartOfAllNodesMayBeARestoreAndInterruptsLoads() {
+        apply("clock: manual, lateness: 1s");
+        move(new ClockMove(null, START, new ClockMove.Progress(1, 50)));
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).kill());
+        List.of(0, 1, 2).forEach(cluster::restart);
+        cluster.awaitServing();
+
+        assertThat(seal(START).loads()).singleElement().matches(ClockState.Load::interrupted);
+        assertThat(move(new ClockMove(null, null, new ClockMove.Progress(1, 60)))
+                        .loads())
+                .noneMatch(ClockState.Load::interrupted);
     }
 
     private void apply(String terms) {

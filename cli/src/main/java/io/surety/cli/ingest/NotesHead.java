@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record NotesHead(long id, long fromMs, long confirmed, Period unanswered, List<ClockState.Load> before) {
     private static final int FIXED_BYTES = 5 * Long.BYTES + Integer.BYTES;
-    private static final int LOAD_BYTES = 4 * Long.BYTES;
+    private static final int LOAD_BYTES = 4 * Long.BYTES + 1;
 
     /** Null if it was not written whole. */
     static @Nullable NotesHead read(FileChannel file) throws IOException {
@@ -33,7 +33,8 @@ record NotesHead(long id, long fromMs, long confirmed, Period unanswered, List<C
         }
         List<ClockState.Load> before = new ArrayList<>();
         for (ByteBuffer loads = LoadNotes.read(file, FIXED_BYTES, LOAD_BYTES * count); loads.hasRemaining(); ) {
-            before.add(new ClockState.Load(loads.getLong(), loads.getLong(), loads.getLong(), loads.getLong()));
+            before.add(new ClockState.Load(
+                    loads.getLong(), loads.getLong(), loads.getLong(), loads.getLong(), loads.get() != 0));
         }
         return new NotesHead(in.getLong(), in.getLong(), in.getLong(), new Period(in.getLong(), in.getLong()), before);
     }
@@ -57,7 +58,8 @@ record NotesHead(long id, long fromMs, long confirmed, Period unanswered, List<C
         before.forEach(load -> out.putLong(load.id())
                 .putLong(load.position())
                 .putLong(load.nowMs())
-                .putLong(load.closed()));
+                .putLong(load.closed())
+                .put((byte) (load.interrupted() ? 1 : 0)));
         return out;
     }
 }

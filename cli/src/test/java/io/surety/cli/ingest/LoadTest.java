@@ -74,6 +74,7 @@ class LoadTest {
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
+        Runnable beforeSend = () -> {};
         Runnable beforeMove = () -> {};
         long mostAheadMs;
         long mostOpenMs;
@@ -84,6 +85,7 @@ class LoadTest {
 
         @Override
         public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+            beforeSend.run();
             if (stalled != null) {
                 return stalled;
             }
@@ -161,13 +163,13 @@ class LoadTest {
             var _ = moveClock(new ClockMove(null, StreamSchema.slideOf(timeMs), load));
         }
 
-        /** Returns what restores it, as copied directories do: under the same cluster id. */
+        /** Returns what restores it. */
         Runnable backUp() {
             ManualClock clockThen = clock;
             int savedThen = saved.size();
             Set<String> identitiesThen = Set.copyOf(identities);
             return () -> {
-                clock = clockThen;
+                clock = clockThen.interrupted();
                 saved.subList(savedThen, saved.size()).clear();
                 identities.retainAll(identitiesThen);
             };
@@ -183,6 +185,7 @@ class LoadTest {
     private @Nullable Duration maxGap;
     private boolean skipOld;
     private boolean keepOpen;
+    private String notesName = "log";
     private String site = "a";
     private long aheadMs = 86_400_000;
     private long declaredLatenessMs = SCHEMA.latenessMs();
@@ -216,7 +219,7 @@ class LoadTest {
                 maxGap,
                 keepOpen,
                 skipOld,
-                directory.resolve("log"),
+                directory.resolve(notesName),
                 sortMemoryBytes,
                 directory,
                 Instant.ofEpochSecond(1_800_000_000),
@@ -499,6 +502,23 @@ class LoadTest {
         assertThat(replay(hour(0)))
                 .startsWith("0 saved, 20 duplicate, 0 refused")
                 .contains("40 skipped");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "another-cluster"})
+    void soDoesOneWhoseLoadDiedBeforeItsNextCall(String notesAfterRestore) throws IOException, InterruptedException {
+        List<Runnable> backups = new ArrayList<>();
+        stream.beforeSend = () -> backups.add(stream.backUp());
+        stream.movesBeforeALostOne = 21;
+        assertThatThrownBy(() -> replay(hour(0))).isInstanceOf(InterruptedException.class);
+        assertThat(stream.saved).hasSize(21);
+        backups.getLast().run();
+        notesName = notesAfterRestore;
+        replay(hour(1));
+        skipOld = true;
+        assertThat(replay(hour(0)))
+                .startsWith("0 saved, 20 duplicate, 39 refused")
+                .contains("1 skipped");
     }
 
     @Test

@@ -124,6 +124,11 @@ public final class Draft {
         resumptions.removeIf(drafted -> drafted.token().number() == token.number());
         resumptions.add(new Resumption(token, base.version(), safe, byRemoval));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
+        interruptLoads();
+    }
+
+    void interruptLoads() {
+        clocks.replaceAll((_, clock) -> clock.interrupted());
     }
 
     public void put(Enrolment enrolment) {

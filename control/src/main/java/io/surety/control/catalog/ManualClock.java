@@ -35,13 +35,17 @@ public record ManualClock(long nowMs, long sealed, List<ClockState.Load> loads) 
 
     /** Records a load's call. One that has not moved the clock must not claim what others have done since its last. */
     public ManualClock noting(ClockMove.Progress progress, long closed, boolean moved) {
-        ClockState.Load noted = new ClockState.Load(progress.id(), progress.position(), nowMs, closed);
+        ClockState.Load noted = new ClockState.Load(progress.id(), progress.position(), nowMs, closed, false);
         List<ClockState.Load> kept = new ArrayList<>();
         for (ClockState.Load load : loads) {
             if (load.id() == noted.id()) {
                 ClockState.Load reached = moved ? noted : load;
                 noted = new ClockState.Load(
-                        load.id(), Math.max(load.position(), noted.position()), reached.nowMs(), reached.closed());
+                        load.id(),
+                        Math.max(load.position(), noted.position()),
+                        reached.nowMs(),
+                        reached.closed(),
+                        load.interrupted() && noted.position() <= load.position());
             } else {
                 kept.add(load);
             }
@@ -49,5 +53,15 @@ public record ManualClock(long nowMs, long sealed, List<ClockState.Load> loads) 
         kept.add(noted);
         return new ManualClock(
                 nowMs, sealed, List.copyOf(kept.subList(Math.max(0, kept.size() - KEPT_LOADS), kept.size())));
+    }
+
+    /** For a state that may have gone back. */
+    public ManualClock interrupted() {
+        return new ManualClock(
+                nowMs,
+                sealed,
+                loads.stream()
+                        .map(load -> new ClockState.Load(load.id(), load.position(), load.nowMs(), load.closed(), true))
+                        .toList());
     }
 }

@@ -34,6 +34,7 @@ public final class Restoration {
         draft.put(new Backups(
                 List.of(),
                 Stream.concat(old.backups().gaps().stream(), gaps.stream()).toList()));
+        draft.interruptLoads();
         draft.setSizes(sizes);
         Capacity.requireRoomForAll(draft);
         placeAfresh(draft);
