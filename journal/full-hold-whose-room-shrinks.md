@@ -6,6 +6,18 @@
 
 **Cause.** The reserve for the oldest seconds is an eighth of the present room, and that room shrinks with the free heap. It had fallen below what was already held.
 
-**Not fixed**, and not tried. The oldest second could be let past the room, by the size of one second. That lets every held partition pass the budget at once, and would need the heap's tests and the audit.
+**Options.**
 
-**Test.** `OutageTest.soDoesOneWhoseRoomThenShrinks` is expected to fail.
+| option | why not |
+| --- | --- |
+| Let the oldest second past the room, by the size of one second | Every held partition could pass the budget at once. |
+| Charge every partition a fixed reserve | No one figure suits both eight sensors and 66,000 plugs, and a thousand healthy partitions would pay it. |
+| Charge a second's worth of the keys | A healthy stream pays, and a key may report 100 times a second. |
+| **Charge the later seconds an eighth more than they take** | Chosen. |
+
+**Fix.** That eighth is the `Headway`. It follows from what is held and not from the room, and it has been charged already, so no other stream can take it.
+A stream that keeps up has no later seconds, and pays nothing. The oldest seconds now [spill](any-second-spills.md) too when the room is nearly full, so the headway is used over and over.
+
+**Cost.** The very oldest second may use all of it while the next few use half, so a partition can pass its charge by a sixteenth.
+
+**Test.** `OutageTest.soDoesOneWhoseRoomThenShrinks` failed before.

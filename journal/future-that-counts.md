@@ -55,7 +55,7 @@ A node does so only if a wall clock's sighting is under 5 s old: one from a node
 **Cost.** About 9 bytes a batch. A round trip before a writer's first batch, and before each with a row in the future or just after a manual clock has moved, where it also takes a commit of the control group. The new fields come last and may be left out, so older clients work as before.
 
 **Tests.** In `TermsChangeTest`, `aHeldUpSendThatCarriesASightingDoesNotCountAfterItsResendWasRefusedAsFuture` and the two after it fail if the node ignores the sighting. `StreamWriterTest.aBatchWithARowPastTheLastSightingOfTheClockCarriesANewOne` covers the client.
-`aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture` is the sender that carries nothing, and is still expected to fail.
+`aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture` is the sender that carries nothing, for which see the last section.
 
 ## What a test of sightings found
 
@@ -66,3 +66,41 @@ A node does so only if a wall clock's sighting is under 5 s old: one from a node
 | Under a manual clock that moved ten times a second, a sink's on-time readings turned late behind those of fast devices. | Only a wall clock's sighting was a ground for refusal. So a row that the clock reached on its way held its batch for 2 s. | A manual clock's is too, if the controller confirmed it after the batch was made. |
 
 `TermsChangeTest.soIsOneThatAManualClockReachedOnItsWay`, `StreamWriterTest.saysFutureIfEveryAttemptCarriedASightingBeforeTheRow` and `OutboxTest.aSendFailsOnlyOnceNoneOfItsBatchesCanBeSentAgain` failed before.
+
+## Senders that carry nothing
+
+**What was missed.** The proof above shows that a held-up copy and an honest resend must get the same answer. It does not show that the answer must be a verdict.
+If it is 503, the two runs part: a sender that is waiting tries again, and nobody waits for the held-up copy.
+
+**Fix.** A partition remembers a digest of each identity that it refuses as `future`. An undated send that brings one, once its time has come, is sent back, and the digest is dropped.
+
+The first design had the partition drop the digest as it answered. Reading every path against it found five holes.
+
+| hole | what was built |
+| --- | --- |
+| A node that loses the reply tries again by itself, and that try saves the row. So would a second copy of the row in the same batch. | Sending back changes nothing. The node drops the digests with a second call, once it will try no more. |
+| An MQTT message for two partitions failed with the first failure, and was retried although the other had sent it back. | It waits for all its batches, and being sent back outranks other failures. |
+| A 503 for a merged batch would disconnect every device in it. | The failure carries the other rows' verdicts. |
+| A node refused the future rows of a large, slow request itself, so no partition knew of them. That defeated sightings too. | `HeldUpBatch` is gone. The partition refuses them by the request's arrival. |
+| A child knew nothing of what its parent had refused. | It asks before it inherits. Moving the fence past those seconds instead would let one fast clock delay a split by an hour. |
+
+**Tickets.** A ticket now holds the streams' clocks, so it is a sighting for HTTP, and needs no digest.
+A Java writer renews its sighting after a 503, but an HTTP sender is told to repeat the same request, and would be sent back for ever. So a ticket that is too old for a row gets 412.
+Refusing the row as `future` was the other choice. But a program that kept one ticket would then lose punctual readings whenever another device's clock ran fast.
+
+| not built | why |
+| --- | --- |
+| `future` for good | It turns away the honest resend. |
+| Sending back every undated row of a second that has had a refusal | One fast clock would give every sender a 503 each second. |
+| 429 in place of a `future` that cannot be remembered | Exact, but a file in the wrong time zone would never get its verdicts, and would fail the requests merged with it. |
+| Keeping digests for `remember` | That can be seconds, and a manual clock crosses it at once. They reach an hour past `ahead` under a wall clock, and any distance under a manual one. |
+
+**What stays impossible without a date.** If a row is sent back n times before it is saved, n + 1 held-up copies are the same bytes as one patient sender, so they save it. Here n is 1.
+And a sender can name any number of identities, which no bounded memory can hold. The furthest in the future are forgotten first, since they need the longest delay.
+A message at QoS 0 cannot be sent back, so its node tries again for it.
+
+**Cost.** An honest resend takes one more try, and a request one more for each 131,072 of its rows that have such a row. Over MQTT that is a reconnection.
+Undated rows of a second with digests leave the column-wise path. Other seconds, and dated senders, pay one test a batch. A split takes one more commit at the parent for each child.
+
+**Tests.** In `TermsChangeTest`, from `aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture` on, and the cases on sending back and tickets in `HttpTest` and `MqttTest`.
+On three real nodes, with one killed between the refusals and the copies, no held-up copy counted over HTTP, with or without a ticket, or over MQTT. Each honest resend was saved.

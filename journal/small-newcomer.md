@@ -15,6 +15,6 @@ A first attempt reported all that the replica held but caches. That differs betw
 **Test.** `SmallHeapTest.aNewcomerWithLittleHeapDoesNotThrottleASteadyStream` failed without the fix. Its neighbour shows that a node with as much heap still takes partitions.
 An independent test on real nodes got 1,230 refusals before the fix and none after it, and none in 13 runs with bursts, holds, splits and drains.
 
-**Still open.** That test then drained one of the three large nodes, and the small one got all six partitions, since nothing else could: 125,538 readings ended late. A rebuild does the same, and so does 657357e.
+**What it left.** That test then drained one of the three large nodes, and the small one got all six partitions, since nothing else could: 125,538 readings ended late. A rebuild does the same, and so does 657357e.
 `Arrival` is asked only for a snapshot, and admits up to 90% of the budget where ingest stops at 65%. A stricter test there was not tried: it would leave a rebuilt partition on two copies for good, and miss a replica that catches up from the log.
-`norDoesADrainOntoIt` is expected to fail.
+[Spilling any open second](any-second-spills.md) mended it.

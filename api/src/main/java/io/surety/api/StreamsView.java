@@ -65,9 +65,4 @@ public interface StreamsView {
     default long closesAtMs(StreamDefinition stream, long slide) {
         return slide * 1000 + stream.schema().latenessMs();
     }
-
-    /** No later reading has been saved under terms that the stream no longer has. */
-    default long savedByEarlierTermsUpToMs(long streamId) {
-        return Long.MIN_VALUE;
-    }
 }

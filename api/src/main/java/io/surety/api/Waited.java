@@ -18,4 +18,7 @@ public sealed interface Waited {
      * @param whole whether the sender had all of its rows by then
      */
     record OnTheWay(Sighting since, boolean whole) implements Waited {}
+
+    /** As its request's ticket says. Every copy has that one, so a row that it is too old for gets {@code STALE_TICKET}. */
+    record SinceTicket(Sighting taken) implements Waited {}
 }

@@ -166,12 +166,7 @@ public final class ControlReplica {
                 ControlCalls.CHECK_REMOVAL,
                 node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
         office.serve(ControlCalls.REMOVE_NODE, order -> controller().remove(order));
-        office.serve(
-                ControlCalls.DRAIN,
-                order -> controller()
-                        .once(
-                                order.request(),
-                                draft -> UserEdits.drain(draft, order.node(), order.drain(), order.request())));
+        office.serve(ControlCalls.DRAIN, order -> controller().drain(order));
         office.serve(
                 ControlCalls.DELETE_TASK,
                 order -> controller()

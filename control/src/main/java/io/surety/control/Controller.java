@@ -12,6 +12,7 @@ import io.surety.control.catalog.Request;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.lineage.Doorkeeper;
 import io.surety.control.lineage.JoinCalls;
+import io.surety.control.planning.KeyRoom;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
@@ -158,6 +159,16 @@ final class Controller {
     /** Commits a change that leaves a receipt. */
     CompletableFuture<Long> once(Request request, Consumer<Draft> change) {
         return commitOrRefuse(request, Edits.Change.of(change));
+    }
+
+    CompletableFuture<Long> drain(ControlCalls.Drain order) {
+        return once(order.request(), draft -> {
+            int drainingBefore = draft.map().draining().size();
+            UserEdits.drain(draft, order.node(), order.drain(), order.request());
+            if (survey != null && draft.map().draining().size() > drainingBefore) {
+                KeyRoom.requireForDrains(draft.map(), new Loads(survey.loadsSince(0), Map.of(), Set.of()));
+            }
+        });
     }
 
     private CompletableFuture<Long> commitOrRefuse(Request request, Edits.Change change) {

@@ -25,6 +25,7 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.ScopedId;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -34,6 +35,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TopicMapping;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -94,7 +97,10 @@ final class FakeGateway implements Gateway {
 
     volatile boolean wallClock = true;
     volatile long pausedMs;
-    volatile long savedByEarlierTermsUpToMs = Long.MIN_VALUE;
+
+    /** The identities that are sent back the next time. */
+    final Set<List<Long>> onceFuture = ConcurrentHashMap.newKeySet();
+
     final Queue<Waited> waits = new ConcurrentLinkedQueue<>();
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile List<TopicMapping> mappings = List.of();
@@ -149,11 +155,6 @@ final class FakeGateway implements Gateway {
             public long clockBeforePauseMs(long streamId) {
                 return clockMs - pausedMs;
             }
-
-            @Override
-            public long savedByEarlierTermsUpToMs(long streamId) {
-                return savedByEarlierTermsUpToMs;
-            }
         };
     }
 
@@ -197,6 +198,7 @@ final class FakeGateway implements Gateway {
     }
 
     private Verdicts judge(int partition, ReadingBatch batch) {
+        List<Integer> sentBack = new ArrayList<>();
         Verdicts.Builder verdicts = new Verdicts.Builder();
         for (int row = 0; row < batch.size(); row++) {
             if (targets == null && batch.partitionOf(row, PARTITIONS) != partition) {
@@ -212,10 +214,17 @@ final class FakeGateway implements Gateway {
                 verdicts.add(row, Verdict.FUTURE, "ahead");
                 continue;
             }
+            if (onceFuture.remove(identity)) {
+                sentBack.add(row);
+                continue;
+            }
             Long earlier = saved.putIfAbsent(identity, load);
             if (earlier != null) {
                 verdicts.add(row, earlier == load ? Verdict.DUPLICATE : Verdict.CONFLICT, "seen");
             }
+        }
+        if (!sentBack.isEmpty()) {
+            throw new SentBackException(verdicts.build(batch.size()), sentBack);
         }
         return verdicts.build(batch.size());
     }

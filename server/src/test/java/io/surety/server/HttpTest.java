@@ -195,30 +195,45 @@ class HttpTest {
         assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV)).contains("\"saved\":1");
     }
 
-    /** Its resend would wait as long, so it needs verdicts and not a 503. */
-    @Test
-    void theLastRowsOfALargeRequestAreJudgedByTheWallClockAtItsArrival() throws IOException {
-        assertThat(sendWithHeldUpLastRows("2,1,1\n1,1,1\n2,2,1\n"))
-                .contains(" 200 ", "\"refused\":2", "\"first\":131073,\"last\":131073,\"reason\":\"future\"")
-                .contains("1970-01-01T00:00:02Z");
-        assertThat(gateway.saved).containsOnlyKeys(List.of(0L, 1L), List.of(1000L, 1L));
-        assertThat(call("GET /metrics", "")).contains("surety_readings_total{verdict=\"future\"} 2");
+    /** A `future` that the node gave by itself would be unknown to the partition, which could then save a held-up copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastRowsOfALargeRequestReachThePartitionWithTheClockAtItsArrival(boolean wallClock) throws IOException {
+        gateway.wallClock = wallClock;
+        assertThat(sendWithHeldUpLastRows("3,1,1\n1,1,1\n"))
+                .contains(" 200 ", "\"refused\":1", "\"first\":131073,\"last\":131073,\"reason\":\"future\"");
+        Waited.InNode waited = (Waited.InNode) gateway.waits.iterator().next();
+        assertThat(waited.whole()).isTrue();
+        assertThat(waited.since().clockMs(7)).isEqualTo(gateway.streams().clockMs(7) - 1000);
+        assertThat(call("GET /metrics", "")).contains("surety_readings_total{verdict=\"future\"} 1");
     }
 
     @Test
-    void aLargeRequestIsSentAgainIfTheClockAtItsArrivalIsInDoubt() throws IOException {
-        gateway.pausedMs = 1000;
-        assertThat(sendWithHeldUpLastRows("1,1,1\n")).contains(" 503 ");
-        gateway.pausedMs = 0;
-        gateway.wallClock = false;
-        assertThat(sendWithHeldUpLastRows("2,1,1\n")).contains(" 503 ");
-        assertThat(sendWithHeldUpLastRows("3,1,1\n")).contains(" 200 ", "\"reason\":\"future\"");
-        assertThat(gateway.saved).containsOnlyKeys(List.of(0L, 1L));
+    void aRowThatIsSentBackIsSavedByItsSendersNextTry() throws IOException {
+        gateway.onceFuture.add(List.of(1000L, 1L));
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV)).contains(" 503 ", "retry-after: 1");
+        assertThat(call("GET /metrics", "")).contains("surety_readings_total{verdict=\"saved\"} 0");
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV)).contains("\"saved\":1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?stream=readings"})
+    void aTicketDatesARequestByTheClockWhenItWasTaken(String query) throws IOException {
+        gateway.horizonMs = 1000;
+        Waited taken = new Waited.SinceTicket(gateway.streams().sighting(7));
+        String ticket = "Surety-Ticket: "
+                + call("POST /v1/tickets" + query, "").replaceAll("(?s).*\"ticket\":\"(.*)\".*", "$1");
+        gateway.horizonMs = 9000;
+
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV, ticket)).contains("\"saved\":1");
+        assertThat(gateway.waits).containsExactly(taken);
+        assertThat(call("DELETE /v1/tasks/t", "", ticket)).contains(" 200 ");
+        assertThat(call(READINGS, "ts,home,load\n1,2,1\n", CSV, ticket + "!")).contains(" 400 ", "ticket");
+        assertThat(call("POST /v1/tickets?stream=other", "")).contains(" 404 ");
     }
 
     @Test
     void aLargeRequestLeavesToThePartitionWhatALongerAheadMayHaveSaved() throws IOException {
-        gateway.savedByEarlierTermsUpToMs = 1_000_000;
         gateway.saved.put(List.of(900_000L, 1L), 1_000L);
         assertThat(sendWithHeldUpLastRows("900,1,1\n")).contains(" 200 ", "\"refused\":0");
     }

@@ -267,6 +267,25 @@ class MqttTest {
     }
 
     @Test
+    void aRowThatIsSentBackIsLeftToItsDeviceAndOthersInItsBatchAreAcknowledged() throws IOException {
+        gateway.onceFuture.add(List.of(50_000L, 1L));
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        for (int second = 1; second <= 50; second++) {
+            client.publish(second, CSV, "ts,home,load\n" + second + ",1,0");
+        }
+        for (int second = 1; second < 50; second++) {
+            assertThat(client.readAck().reasonCode()).isZero();
+        }
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        assertThat(gateway.saved).hasSize(49);
+
+        MqttClient again = connect(MqttVersion.MQTT_5, "a");
+        again.publish(50, CSV, "ts,home,load\n50,1,0");
+        assertThat(again.readAck().reasonCode()).isZero();
+        assertThat(gateway.saved).hasSize(50);
+    }
+
+    @Test
     void aRetryThatOutlastsTheStreamsMemoryDoesNotSayLate() throws IOException {
         gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
         AtomicInteger calls = new AtomicInteger();

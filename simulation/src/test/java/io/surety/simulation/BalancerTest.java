@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** When a move is worth its copying, on made-up surveys of six nodes, 2 s apart. */
 class BalancerTest {
-    private static final Weight HOUR = new Weight(800_000, 3_600, 0);
+    private static final Weight HOUR = new Weight(800_000, 3_600, 0, 0);
 
     private static final long LARGE = 400 << 20;
 
@@ -54,7 +54,8 @@ class BalancerTest {
                         && part.placement().replicas().contains("n0"))
                 .map(Part::name)
                 .toList();
-        Function<Part, Weight> burst = part -> hot.contains(part.name()) ? new Weight(2 * HOUR.work(), 3_600, 0) : HOUR;
+        Function<Part, Weight> burst =
+                part -> hot.contains(part.name()) ? new Weight(2 * HOUR.work(), 3_600, 0, 0) : HOUR;
 
         for (int round = 0; round < 5; round++) {
             assertThat(secondsUntilAMove(burst, 40)).isEqualTo(40);
@@ -109,7 +110,7 @@ class BalancerTest {
     }
 
     private static Weight keys(long bytes) {
-        return new Weight(HOUR.work(), HOUR.historySeconds(), bytes);
+        return new Weight(HOUR.work(), HOUR.historySeconds(), bytes, bytes);
     }
 
     private static NodeAddress node(int number) {

@@ -306,6 +306,49 @@ class SmallHeapTest {
         sendSteadilyWhileANodeJoins(24 << 20, "n3");
     }
 
+    @Test
+    void aPartitionWhoseOpenSecondsOutweighTheNewcomersHeapSpillsToMoveThere() {
+        restartAllWithHeap(1L << 30);
+        createMeters("partitions: 1");
+        for (int second = 0; second < 30; second++) {
+            advanceTo(Math.max(0, second - 9));
+            assertThat(send(second, 40_000, row -> row % 997)).isEqualTo(40_000);
+            live.run(1);
+        }
+        var _ = addNodeWithHeap(24 << 20);
+        live.simulation.await(gateway().drainNode("n3", true));
+
+        live.runUntil(
+                "the drain",
+                120,
+                () -> live.status().streams().stream()
+                        .flatMap(stream -> stream.partitions().stream())
+                        .noneMatch(partition -> partition.replicas().contains("n3")));
+    }
+
+    @Test
+    void aDrainIsRefusedUntilItsKeysFitTheOtherNodes() {
+        restartAllWithHeap(1L << 30);
+        createMeters("partitions: 6");
+        advanceTo(0);
+        assertThat(send(0, 100_000, row -> row)).isEqualTo(100_000);
+        var _ = addNodeWithHeap(24 << 20);
+        live.run(5);
+
+        assertThatThrownBy(() -> live.simulation.await(gateway().drainNode("n3", true)))
+                .hasMessageContaining("MiB of keys")
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
+        live.run(1);
+        assertThat(live.actions("began to drain")).isEmpty();
+
+        var _ = addNodeWithHeap(1L << 30);
+        live.simulation.await(gateway().drainNode("n3", true));
+        live.run(1);
+        assertThat(live.actions("began to drain")).hasSize(1);
+    }
+
     /** The stream has few keys, and ten seconds of readings open. */
     private void sendSteadilyWhileANodeJoins(long heapBytes, String... drained) {
         restartAllWithHeap(1L << 30);

@@ -1,17 +1,23 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.Applied;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
+import io.surety.api.StreamsView;
 import io.surety.api.Waited;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
@@ -24,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Verdicts stay true while a stream's terms change and its clock moves. */
@@ -156,7 +161,7 @@ class TermsChangeTest {
         var _ = send(paused, route, timeMs, 1);
         simulation.runFor(3_000);
 
-        assertThat(verdictOf(paused, timeMs, 1)).isEqualTo(Verdict.SAVED);
+        assertNoSendGotThrough(paused, timeMs);
     }
 
     @Test
@@ -174,7 +179,7 @@ class TermsChangeTest {
         assertThat(simulation.await(send(leader(), route, timeMs, 1)).of(0)).isEqualTo(Verdict.FUTURE);
         simulation.runFor(3_000);
 
-        assertThat(verdictOf(node, timeMs, 1)).isEqualTo(Verdict.SAVED);
+        assertNoSendGotThrough(node, timeMs);
     }
 
     @ParameterizedTest
@@ -191,7 +196,7 @@ class TermsChangeTest {
         var first = gateway(0).ingest(route.id(), 0, batchOf(route, timeMs, 1).encode(), waited);
 
         assertThat(simulation.await(isFuture(first))).isEqualTo(whole);
-        assertThat(verdictOf(0, timeMs, 1)).isEqualTo(Verdict.SAVED);
+        assertNoSendGotThrough(0, timeMs);
     }
 
     @ParameterizedTest
@@ -256,7 +261,13 @@ class TermsChangeTest {
 
         simulation.await(isFuture(send(timeMs, 1, sent)));
 
-        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.SAVED);
+        assertNoSendGotThrough(1, timeMs);
+    }
+
+    /** The row has not even been sent back yet, so its send's date alone has stopped it. */
+    private void assertNoSendGotThrough(int node, long timeMs) {
+        assertThatThrownBy(() -> verdictOf(node, timeMs, 1)).isInstanceOf(SentBackException.class);
+        assertThat(verdictOf(node, timeMs, 1)).isEqualTo(Verdict.SAVED);
     }
 
     private Sighting sighting() {
@@ -269,16 +280,150 @@ class TermsChangeTest {
         return gateway(0).ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode(), waited);
     }
 
+    /** It may as well be an honest resend, which the next try saves. */
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "a restart", "a split"})
+    void aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture(String meanwhile) {
+        apply("lateness: 5s, partitions: 1", "6s");
+        long timeMs = simulation.nowMs() + 40_000;
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        assertThat(verdictOf(1, timeMs, 2)).isEqualTo(Verdict.FUTURE);
+        assertThat(verdictOf(1, simulation.nowMs(), 2))
+                .as("its key has an id now")
+                .isEqualTo(Verdict.SAVED);
+        if (meanwhile.equals("a split")) {
+            apply("lateness: 5s, partitions: 4", "6s");
+        }
+        for (int node = 0; node < 3 && meanwhile.equals("a restart"); node++) {
+            cluster.machine(node).kill();
+            cluster.restart(node);
+        }
+        simulation.runFor(timeMs - simulation.nowMs());
+        assertThat(route().partitions()).hasSize(meanwhile.equals("a split") ? 4 : 1);
+
+        assertThat(verdictOf(0, timeMs, 3)).as("another key of that second").isEqualTo(Verdict.SAVED);
+        assertThatThrownBy(() -> verdictOf(0, timeMs, 1)).isInstanceOf(SentBackException.class);
+        assertThatThrownBy(() -> verdictOf(0, timeMs, 2)).isInstanceOf(SentBackException.class);
+        assertThat(verdictOf(2, timeMs, 2)).isEqualTo(Verdict.SAVED);
+        simulation.runFor(10_000);
+        assertThat(resultAt(StreamSchema.slideOf(timeMs)).get("rows"))
+                .map(row -> row.get(0).asInt())
+                .containsExactlyInAnyOrder(2, 3);
+    }
+
     @Test
-    @ExpectedToFail(
-            "over HTTP and MQTT, a send that the network has held up looks the same as a new one, which must be saved")
-    void aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture() {
-        apply("lateness: 5s", "6s");
+    void norIfItsNodeLosesTheReplyAndTriesAgain() {
+        apply("lateness: 20s, partitions: 1", "21s");
         long timeMs = simulation.nowMs() + 4_000;
         assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
         simulation.runFor(4_000);
+        StreamRoute route = route();
+        int node = follower();
 
-        assertThat(verdictOf(0, timeMs, 1)).isNotEqualTo(Verdict.SAVED);
+        simulation
+                .network()
+                .cut(cluster.machine(leader()).address(), cluster.machine(node).address());
+        var _ = send(node, route, timeMs, 1);
+        simulation.runFor(50);
+        cluster.machine((node + 1) % 3).kill();
+        simulation.network().healAll();
+        simulation.runFor(5_000);
+
+        assertThat(simulation.await(send(node, route, timeMs, 1)).of(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void norBehindAnotherRowOrACopyOfItself() {
+        apply("lateness: 5s, partitions: 1", "6s");
+        long timeMs = simulation.nowMs() + 4_000;
+        assertThat(verdictOf(1, simulation.nowMs(), 1)).isEqualTo(Verdict.SAVED);
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(4_000);
+        ReadingBatch batch = batchOf(route(), timeMs, 2);
+        batch.addRow(batchOf(route(), timeMs, 1), 0);
+        batch.addRow(batchOf(route(), timeMs, 1), 0);
+
+        assertThatThrownBy(() -> simulation.await(gateway(0).ingest(route().id(), 0, batch.encode())))
+                .isInstanceOfSatisfying(
+                        SentBackException.class,
+                        sentBack -> assertThat(sentBack.rows()).containsExactly(1, 2));
+    }
+
+    @Test
+    void noCopyWithAnOldTicketCountsAndANewTicketSavesAtOnce() {
+        apply("lateness: 20s", "21s");
+        long timeMs = simulation.nowMs() + 4_000;
+        Waited ticket = new Waited.SinceTicket(sighting());
+        assertThat(simulation.await(send(timeMs, 1, ticket)).of(0)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(10_000);
+
+        for (int copy = 0; copy < 3; copy++) {
+            assertThatThrownBy(() -> simulation.await(send(timeMs, 1, ticket)))
+                    .isInstanceOfSatisfying(
+                            SuretyException.class,
+                            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.STALE_TICKET));
+        }
+        assertThat(simulation
+                        .await(send(timeMs, 1, new Waited.SinceTicket(sighting())))
+                        .of(0))
+                .isEqualTo(Verdict.SAVED);
+    }
+
+    /** Its resend would wait as long, so it needs verdicts and not a 503. */
+    @Test
+    void aLargeRequestWithARowInEveryMillisecondIsJudgedByTheWallClockAtItsArrival() {
+        apply("lateness: 20s, partitions: 1", "21s");
+        simulation.runFor(3_013);
+        StreamRoute route = route();
+        ReadingBatch batch = new ReadingBatch(route.schema(), 5_000);
+        while (batch.size() < 5_000) {
+            batch.addRow(batchOf(route, simulation.nowMs() + batch.size(), 1), 0);
+        }
+        simulation.await(gateway(1)
+                .ingest(
+                        route.id(),
+                        0,
+                        batchOf(route, simulation.nowMs() + 2_100, 2).encode()));
+        simulation.await(gateway(1)
+                .ingest(
+                        route.id(),
+                        0,
+                        batchOf(route, simulation.nowMs() + 3_100, 2).encode()));
+        simulation.runFor(100);
+        StreamsView arrival = gateway(0).streams();
+        simulation.runFor(700);
+
+        Verdicts verdicts =
+                simulation.await(gateway(0).ingest(route.id(), 0, batch.encode(), new Waited.InNode(arrival, true)));
+
+        int saved = (int) (arrival.clockMs(route.id()) + 2_001 - batch.longs(0)[0]);
+        assertThat(verdicts.count(Verdict.SAVED)).isEqualTo(saved);
+        assertThat(verdicts.count(Verdict.FUTURE)).isEqualTo(5_000 - saved);
+    }
+
+    /** The node has just been paused, or its view of a manual clock may be old. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeRequestIsSentAgainIfTheClockAtItsArrivalIsInDoubt(boolean manual) {
+        apply("lateness: 20s, partitions: 1" + (manual ? ", clock: manual" : ""), "21s");
+        simulation.runFor(3_000);
+        long timeMs = simulation.nowMs() + 2_500;
+        if (manual) {
+            advance(timeMs - 2_500);
+        }
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        if (!manual) {
+            cluster.machine(0).pause(1_000);
+            simulation.runFor(1_010);
+        }
+        Waited waited = new Waited.InNode(gateway(0).streams(), true);
+        simulation.runFor(3_000);
+        if (manual) {
+            advance(timeMs);
+        }
+
+        assertThatThrownBy(() -> simulation.await(send(timeMs, 1, waited))).hasMessageContaining("held up");
+        assertNoSendGotThrough(0, timeMs);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.surety.cluster.gateway;
 import io.surety.api.StreamsView;
 import io.surety.api.Waited;
 import io.surety.cluster.services.PartitionCalls;
+import io.surety.cluster.services.RefusalCalls;
 import io.surety.control.ControlView;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
@@ -16,6 +17,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class IngestRouter {
     private static final long PATIENCE_MS = 2_000;
     private static final long RETRY_DELAY_MS = 15;
+
+    /** Other senders' verdicts wait meanwhile. */
+    private static final long FORGET_PATIENCE_MS = 500;
 
     /** For a second's rounding, and clocks that differ. */
     private static final long CLOCK_SLACK_MS = 2_000;
@@ -63,17 +68,14 @@ final class IngestRouter {
         Stalls.Moment earliest = stalls.earliestArrival();
         Stalls.Moment latest = stalls.now();
         if (waited instanceof Waited.InNode(KnownStreams view, boolean whole)) {
-            earliest =
-                    view.earliestArrival().monotonicMs() < earliest.monotonicMs() ? view.earliestArrival() : earliest;
+            // A dense file has rows between any two looks at the clock, and would be handed back at every try.
+            boolean hitch = view.now().monotonicMs() - view.earliestArrival().monotonicMs() >= Stalls.LEAST_HITCH_MS;
+            Stalls.Moment arrived = hitch || !whole ? view.earliestArrival() : view.now();
+            earliest = arrived.monotonicMs() < earliest.monotonicMs() ? arrived : earliest;
             latest = whole ? view.now() : latest;
         }
         Delivery delivery = new Delivery(
-                stream,
-                links.platform().workerLoop(number),
-                earliest,
-                latest,
-                waited instanceof Waited.OnTheWay said ? said : NOT_SAID,
-                beforeStall != null);
+                stream, links.platform().workerLoop(number), earliest, latest, waited, beforeStall != null);
         Stamp stamp = delivery.stamp(beforeStall == null ? stalls.now() : beforeStall);
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition ->
@@ -82,14 +84,11 @@ final class IngestRouter {
         CompletableFuture<Receipt> receipt = addressed != null
                 ? delivery.send(addressed, batch, stamp)
                 : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), stamp));
-        CompletableFuture<Verdicts> verdicts = receipt.thenCompose(
-                        first -> delivery.settle(first, () -> delivery.decode(batch)))
-                .thenCompose(answer -> delivery.confirmFuture(answer, batch));
-        // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
-        return verdicts.thenCompose(answer -> control.current().thenApply(state -> {
-            var _ = find(state, stream.id());
-            return answer;
-        }));
+        return receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)))
+                .thenCompose(settled -> delivery.confirmFuture(settled.verdicts(), batch)
+                        // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
+                        .thenCompose(_ -> control.current())
+                        .thenCompose(state -> delivery.answer(find(state, stream.id()), settled, batch)));
     }
 
     /** Safe on any loop. */
@@ -136,6 +135,7 @@ final class IngestRouter {
         private final Stalls.Moment earliestArrival;
         private final Stalls.Moment latestArrival;
         private final Waited.OnTheWay said;
+        private final boolean byTicket;
         private final long deadlineMs = nowMs() + PATIENCE_MS;
 
         /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
@@ -146,9 +146,14 @@ final class IngestRouter {
                 Loop loop,
                 Stalls.Moment earliestArrival,
                 Stalls.Moment latestArrival,
-                Waited.OnTheWay said,
+                @Nullable Waited waited,
                 boolean heldUp) {
-            this.said = said;
+            this.said = switch (waited) {
+                case Waited.OnTheWay own -> own;
+                case Waited.SinceTicket(Sighting taken) -> new Waited.OnTheWay(taken, true);
+                case null, default -> NOT_SAID;
+            };
+            this.byTicket = waited instanceof Waited.SinceTicket;
             this.earliestArrival = earliestArrival;
             this.latestArrival = latestArrival;
             this.stream = stream;
@@ -168,7 +173,7 @@ final class IngestRouter {
                             Math.min(arrived.adopted(), said.since().adopted())),
                     // A view of a manual clock may have been old, so it proves nothing about what was in the future.
                     sightedWhole() || (stream.definition().wallClock() && !prompt) ? begunByMs() : Long.MAX_VALUE,
-                    true);
+                    !said.since().equals(Sighting.NONE));
         }
 
         /** Whether the sighting shows the true clock at a time when the sender had every row. */
@@ -244,9 +249,9 @@ final class IngestRouter {
         }
 
         /** Gets verdicts for the rows that were handed back. */
-        CompletableFuture<Verdicts> settle(Receipt receipt, Supplier<ReadingBatch> batch) {
+        CompletableFuture<Receipt> settle(Receipt receipt, Supplier<ReadingBatch> batch) {
             if (receipt.elsewhere().isEmpty()) {
-                return CompletableFuture.completedFuture(receipt.verdicts());
+                return CompletableFuture.completedFuture(receipt);
             }
             int[] rows =
                     receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
@@ -255,18 +260,51 @@ final class IngestRouter {
                             loop,
                             Async.delay(loop, RETRY_DELAY_MS),
                             _ -> nextRound(batch.get().select(rows)))
-                    .thenApply(rest -> {
-                        Verdicts.Builder verdicts = new Verdicts.Builder();
-                        receipt.verdicts()
-                                .runs()
-                                .forEach(run -> verdicts.add(run.first(), run.last(), run.verdict(), run.detail()));
-                        return verdicts.scatter(rest, rows)
-                                .build(receipt.verdicts().rows());
+                    .thenApply(receipt::followedBy);
+        }
+
+        /** No more rounds follow, so rows that were sent back can now be left to their sender's next try. */
+        CompletableFuture<Verdicts> answer(StreamEntry latest, Receipt receipt, byte[] batch) {
+            if (receipt.sentBack().isEmpty()) {
+                return CompletableFuture.completedFuture(receipt.verdicts());
+            }
+            int[] rows = receipt.sentBack().stream().mapToInt(Integer::intValue).toArray();
+            return Async.call(
+                            loop,
+                            () -> Async.all(
+                                    loop,
+                                    split(latest, decode(batch).select(rows)).stream()
+                                            .map(part -> forget(
+                                                    latest.partition(part.partition())
+                                                            .orElseThrow(),
+                                                    part.readings()))
+                                            .toList()))
+                    // If that has failed, the next try is sent back too.
+                    .handle((_, _) -> {
+                        throw new SentBackException(receipt.verdicts(), receipt.sentBack());
                     });
         }
 
-        private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
+        private CompletableFuture<Boolean> forget(PartitionEntry partition, ReadingBatch rows) {
+            return links.leaders()
+                    .call(
+                            stream.groupOf(partition.number()),
+                            partition.placement().replicas(),
+                            FORGET_PATIENCE_MS,
+                            RefusalCalls.FORGET,
+                            rows.encode())
+                    .thenApply(reply -> reply.value());
+        }
 
+        private CompletableFuture<Receipt> nextRound(ReadingBatch batch) {
+            if (byTicket
+                    && nowMs() > deadlineMs
+                    && batch.latestMs() > said.since().clockMs()) {
+                throw new SuretyException(
+                        ErrorCode.STALE_TICKET,
+                        "some readings may have been refused as future since the ticket was taken; send the request again"
+                                + " with one from POST /v1/tickets?stream=" + stream.name());
+            }
             return heldUp || nowMs() > deadlineMs
                     ? Async.unavailable(
                             "a partition of " + stream.name() + " is being split or changed, or the batch was held up")

@@ -40,16 +40,6 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment 
     }
 
     @Override
-    public long savedByEarlierTermsUpToMs(long streamId) {
-        return now.state().map().stream(streamId)
-                .filter(stream -> stream.changes() > 0)
-                .map(stream -> stream.adopted() < stream.changes()
-                        ? Long.MAX_VALUE
-                        : stream.adoptedFrom().getLast() * 1000)
-                .orElse(Long.MIN_VALUE);
-    }
-
-    @Override
     public long closesAtMs(StreamDefinition stream, long slide) {
         return now.state().map().stream(stream.name())
                 .map(entry -> entry.timetable().closesAtMs(slide))

@@ -1,5 +1,6 @@
 package io.surety.cluster.partition;
 
+import io.surety.cluster.services.PartitionHeap;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;
@@ -19,13 +20,15 @@ final class Arrival {
     private static final long REFUSAL_DELAY_MS = 5_000;
 
     private final Links links;
+    private final PartitionHeap heap;
     private final Loop loop;
     private final String groupName;
     private boolean arriving;
     private boolean waiting;
 
-    Arrival(Links links, Loop loop, String groupName, PartitionEntry entry) {
+    Arrival(Links links, PartitionHeap heap, Loop loop, String groupName, PartitionEntry entry) {
         this.links = links;
+        this.heap = heap;
         this.loop = loop;
         this.groupName = groupName;
         update(entry);
@@ -39,6 +42,9 @@ final class Arrival {
     CompletableFuture<Boolean> mayTake(long bytes) {
         boolean waited = waiting;
         waiting = arriving && !links.platform().heap().admits(bytes, Integer.MAX_VALUE);
+        if (waiting) {
+            heap.askForSpills(2 * REFUSAL_DELAY_MS);
+        }
         if (waiting && !waited) {
             LOG.warn(
                     "{} cannot move here until there are {} MiB of heap for its keys and open readings; wait for seconds to close, or give this node more memory",

@@ -25,6 +25,7 @@ import io.surety.query.plan.KeyedPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ final class ClusterContext implements PartitionContext {
     private long blocksFloor;
     private long knownClosed;
     private long followedVersion = -1;
+    private List<String> learners = List.of();
     private List<String> hosts = List.of();
     private long holdSlides;
     private int bytesPerKey;
@@ -145,7 +147,11 @@ final class ClusterContext implements PartitionContext {
     public Room room(int keys) {
         followMap();
         PartitionHeap.Amount most = heap.allowance(hosts);
-        return Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
+        Room room = Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
+        OptionalLong toArrive = heap.bytesToArriveAt(learners);
+        return toArrive.isEmpty()
+                ? room
+                : room.spillingFor(Room.within(stream.schema(), toArrive.getAsLong(), keys, 0));
     }
 
     @Override
@@ -204,6 +210,9 @@ final class ClusterContext implements PartitionContext {
         followedVersion = map.version();
         hosts = stream.partition(number)
                 .map(entry -> List.copyOf(entry.placement().hosts()))
+                .orElse(List.of());
+        learners = stream.partition(number)
+                .map(entry -> entry.placement().learners())
                 .orElse(List.of());
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))

@@ -2,6 +2,7 @@ package io.surety.cluster.partition;
 
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
+import io.surety.cluster.services.RefusalCalls;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -11,6 +12,7 @@ import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
+import io.surety.ingest.RefusedRows;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ import java.util.function.Supplier;
  */
 final class Handover {
     private static final long POLL_MS = 25;
+    private static final long PARENT_PATIENCE_MS = 1_000;
 
     /** A split's children are all made at once, and a first step runs cold code, so they take turns to begin. */
     private static final int START_TURNS = 16;
@@ -119,7 +122,7 @@ final class Handover {
 
     private void work() {
         if (!stopped && partition.group().leads()) {
-            run(Step.INHERIT, mustInherit(), () -> partition.inherit(entry.after()));
+            run(Step.INHERIT, mustInherit(), this::inherit);
             run(Step.IMPORT, mustImport() && (!entry.pending() || nowMs() >= firstImportAtMs), this::importNext);
             run(
                     Step.REPORT,
@@ -150,6 +153,34 @@ final class Handover {
                         wake();
                     });
         }
+    }
+
+    /** Before it takes a reading, a child must know which ones its parent has refused as `future`. */
+    private CompletableFuture<?> inherit() {
+        long fence = entry.after();
+        return Async.then(
+                        loop,
+                        parentsRefusals(),
+                        rows -> rows.digests().isEmpty()
+                                ? CompletableFuture.completedFuture(true)
+                                : partition.remember(rows).thenApply(_ -> true))
+                .thenCompose(_ -> partition.inherit(fence));
+    }
+
+    private CompletableFuture<RefusedRows> parentsRefusals() {
+        int parent = Objects.requireNonNull(entry.parent()).number();
+        return services.control().map().stream(streamId)
+                .flatMap(stream -> stream.partition(parent)
+                        .map(known -> services.links()
+                                .leaders()
+                                .call(
+                                        stream.groupOf(parent),
+                                        known.placement().replicas(),
+                                        PARENT_PATIENCE_MS,
+                                        RefusalCalls.PAST_FENCE,
+                                        true)
+                                .thenApply(reply -> reply.value())))
+                .orElseGet(() -> CompletableFuture.completedFuture(RefusedRows.NONE));
     }
 
     private CompletableFuture<?> importNext() {

@@ -5,6 +5,7 @@ import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
+import io.surety.cluster.services.RefusalCalls;
 import io.surety.consensus.GroupSpec;
 import io.surety.control.PartitionOrders;
 import io.surety.control.catalog.ControlState;
@@ -83,7 +84,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 services.control().joining().closedBefore());
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
-        this.arrival = new Arrival(links, loop, groupName, entry);
+        this.arrival = new Arrival(links, services.partitionHeap(), loop, groupName, entry);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -117,6 +118,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         PartitionCapture capture = new PartitionCapture(links, loop, blocks.id(), partition);
         office.serve(
                 Cut.PARTITION, order -> Async.map(loop, sync(order.version()), _ -> capture.take(order.backupId())));
+        office.serve(RefusalCalls.FORGET, rows -> partition.forgetRefusals(rows).thenApply(_ -> true));
+        office.serve(RefusalCalls.PAST_FENCE, _ -> partition.refusedPastFence());
         office.serve(PartitionCalls.LEND, capture::lend);
         office.serve(PartitionCalls.ROLL, partition::answer);
         office.serve(PartitionOrders.SYNC, this::sync);
@@ -252,6 +255,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     @Override
     public void resized(long heapBytes, int keys) {
         context.hold(heapBytes + counter.cachedBytes(), keys);
+        if (weight.keyBytes() != context.keyBytes()) {
+            // Under a manual clock, no slide need close for long.
+            weight = new Weight(weight.work(), weight.historySeconds(), weight.heapBytes(), context.keyBytes());
+        }
     }
 
     @Override
@@ -347,7 +354,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         weight = new Weight(
                 bytes + bytes * producers.size() / 2,
                 blocks.log().diskBytes() / Math.max(1, bytes),
-                Math.max(context.keyBytes(), partition.openBytes()));
+                Math.max(context.keyBytes(), partition.openBytes()),
+                context.keyBytes());
     }
 
     @Override

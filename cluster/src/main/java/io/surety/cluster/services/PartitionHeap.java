@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,10 @@ public final class PartitionHeap {
     private static final Method<Warning, Boolean> WARN =
             new Method<>("heap.short", Network.Lane.URGENT, Codec.json(Warning.class), Codec.BOOLEAN);
 
+    /** From a node that has no room for a partition that is to move there. Unlike a warning, it makes nobody refuse readings. */
+    private static final Method<Warning, Boolean> SPILL =
+            new Method<>("heap.spill", Network.Lane.URGENT, WARN.request(), Codec.BOOLEAN);
+
     /** Bytes of heap, and bytes as keys are counted against their share. */
     public record Amount(long bytes, long keyBytes) {
         static final Amount NONE = new Amount(0, 0);
@@ -81,6 +86,8 @@ public final class PartitionHeap {
     private final AtomicLong keyBytes = new AtomicLong();
     private final AtomicInteger accounts = new AtomicInteger();
     private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
+    private final Map<String, Heard> spillRequests = new ConcurrentHashMap<>();
+    private volatile long wantsSpillsUntilMs = Long.MIN_VALUE;
     private long peakBytes;
 
     /** Called on the main loop. */
@@ -88,11 +95,19 @@ public final class PartitionHeap {
         this.links = links;
         this.control = control;
         this.budget = links.platform().heap();
-        links.rpc().serve(WARN, warning -> {
-            warnings.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
-            return CompletableFuture.completedFuture(true);
-        });
+        links.rpc().serve(WARN, warning -> hear(warning, warnings));
+        links.rpc().serve(SPILL, warning -> hear(warning, spillRequests));
         links.platform().mainLoop().schedule(TICK_MS, this::tick);
+    }
+
+    private CompletableFuture<Boolean> hear(Warning warning, Map<String, Heard> news) {
+        news.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** For so long, has the partitions that are moving here spill until they fit. */
+    public void askForSpills(long forMs) {
+        wantsSpillsUntilMs = nowMs() + forMs;
     }
 
     /** One replica's account, used on its loop. */
@@ -122,13 +137,21 @@ public final class PartitionHeap {
         public Amount allowance(Collection<String> hosts) {
             Amount most = grownBy(spare(), 1);
             for (String host : hosts) {
-                Spare heard = heardFrom(host);
+                Spare heard = heardFrom(host, warnings);
                 if (heard != null) {
                     // Other leaders have the same news, and do not see what this one takes.
                     most = most.least(grownBy(heard, TIMES_FREE));
                 }
             }
             return most;
+        }
+
+        /** The heap that the partition must fit before it can move to these nodes, if any of them is waiting for that. */
+        public OptionalLong bytesToArriveAt(Collection<String> learners) {
+            return learners.stream()
+                    .flatMap(node -> Stream.ofNullable(heardFrom(node, spillRequests)))
+                    .mapToLong(spare -> spare.free.bytes)
+                    .min();
         }
 
         /** An equal part of what is free on the fullest of the nodes that the partition is on. */
@@ -184,11 +207,12 @@ public final class PartitionHeap {
 
     /** This node's, and those of the hosts that are running short. */
     private Stream<Spare> sparesOf(Collection<String> hosts) {
-        return Stream.concat(Stream.of(spare()), hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host))));
+        return Stream.concat(
+                Stream.of(spare()), hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host, warnings))));
     }
 
-    private @Nullable Spare heardFrom(String host) {
-        Heard heard = warnings.get(host);
+    private @Nullable Spare heardFrom(String host, Map<String, Heard> news) {
+        Heard heard = news.get(host);
         return heard != null && heard.untilMs > nowMs() ? heard.spare : null;
     }
 
@@ -214,18 +238,25 @@ public final class PartitionHeap {
         Spare spare = spare();
         Amount free = spare.free;
         if (free.bytes < budget.mostForIngest() / 2 || free.keyBytes < mostKeyBytes() / 2) {
-            Warning warning = new Warning(links.self(), spare);
-            control.map().startedStreams().stream()
-                    .flatMap(stream -> stream.partitions().stream())
-                    .map(partition -> partition.placement().hosts())
-                    .filter(hosts -> hosts.contains(links.self()))
-                    .flatMap(Collection::stream)
-                    .distinct()
-                    .filter(node -> !node.equals(links.self()) && links.peers().reachable(node))
-                    .forEach(node -> links.platform()
-                            .mainLoop()
-                            .when(links.rpc().call(node, WARN, warning), _ -> {}, Async::expected));
+            tellNeighbours(WARN, spare);
         }
+        if (nowMs() < wantsSpillsUntilMs) {
+            tellNeighbours(SPILL, spare);
+        }
+    }
+
+    private void tellNeighbours(Method<Warning, Boolean> news, Spare spare) {
+        Warning warning = new Warning(links.self(), spare);
+        control.map().startedStreams().stream()
+                .flatMap(stream -> stream.partitions().stream())
+                .map(partition -> partition.placement().hosts())
+                .filter(hosts -> hosts.contains(links.self()))
+                .flatMap(Collection::stream)
+                .distinct()
+                .filter(node -> !node.equals(links.self()) && links.peers().reachable(node))
+                .forEach(node -> links.platform()
+                        .mainLoop()
+                        .when(links.rpc().call(node, news, warning), _ -> {}, Async::expected));
     }
 
     private long nowMs() {

@@ -25,11 +25,12 @@ public record NodeLoad(
             (out, replica) -> {
                 out.putVarint(replica.weight.work())
                         .putVarint(replica.weight.historySeconds())
-                        .putVarint(replica.weight.heapBytes());
+                        .putVarint(replica.weight.heapBytes())
+                        .putVarint(replica.weight.keyBytes());
                 Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
             },
             in -> new Replica(
-                    new Weight(in.getVarint(), in.getVarint(), in.getVarint()),
+                    new Weight(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
                     in.getBoolean(),
                     Codec.STRING.list().read(in))));
     private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);

@@ -8,9 +8,10 @@ package io.surety.dataflow.load;
  * @param historySeconds how many seconds of its readings a move would have to copy and load
  * @param heapBytes what a value range's distinct values take. For a partition, the greater of what its open readings take
  *     and what its keys count as, with what their tasks need
+ * @param keyBytes the latter alone, which no spill makes smaller
  */
-public record Weight(long work, long historySeconds, long heapBytes) {
-    public static final Weight NONE = new Weight(0, 0, 0);
+public record Weight(long work, long historySeconds, long heapBytes, long keyBytes) {
+    public static final Weight NONE = new Weight(0, 0, 0, 0);
 
     /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
     private static final double COST_OF_HISTORY = 1 / 20.0;
@@ -20,7 +21,7 @@ public record Weight(long work, long historySeconds, long heapBytes) {
 
     /** A value range asks only for heap, since its work is evened out by moving boundaries. */
     public static Weight ofRange(long heapBytes) {
-        return new Weight(0, 0, heapBytes);
+        return new Weight(0, 0, heapBytes, 0);
     }
 
     /** For how long an imbalance of one part must last before copying this one is worth it. */

@@ -1,6 +1,7 @@
 package io.surety.protocol.merge;
 
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
@@ -112,10 +113,20 @@ public final class MergedBatch {
 
     /** Fails the sends that have a row in this run. The others can still be completed. */
     public void failSendsIn(Verdicts.Run run, SuretyException failure) {
+        failRows(run.first(), run.last(), failure);
+    }
+
+    /** Fails only the sends whose rows were sent back. */
+    public void sendBack(SentBackException partly) {
+        partly.rows().forEach(row -> failRows(row, row, partly));
+        complete(partly.verdicts());
+    }
+
+    private void failRows(int first, int last, SuretyException failure) {
         int found = Collections.binarySearch(
-                pieces, new Piece(pieces.getFirst().send(), run.first()), Comparator.comparingInt(Piece::first));
+                pieces, new Piece(pieces.getFirst().send(), first), Comparator.comparingInt(Piece::first));
         for (int piece = found >= 0 ? found : -found - 2;
-                piece < pieces.size() && pieces.get(piece).first() <= run.last();
+                piece < pieces.size() && pieces.get(piece).first() <= last;
                 piece++) {
             pieces.get(piece).send().fail(failure);
         }

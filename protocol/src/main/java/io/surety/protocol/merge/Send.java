@@ -1,5 +1,6 @@
 package io.surety.protocol.merge;
 
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ public final class Send {
 
     /** Records a failure of some rows, which must still be counted as {@link #answered}. */
     void fail(SuretyException cause) {
-        failure = failure == null ? cause : failure;
+        failure = failure == null || cause instanceof SentBackException ? cause : failure;
         if (failsAtOnce) {
             future.completeExceptionally(cause);
         }

@@ -91,7 +91,7 @@ public final class Endpoints {
                 // The page holds no data, and asks for the token itself.
                 open("/", _ -> DashboardFiles.get("index.html")),
                 open("/dashboard/NAME", request -> DashboardFiles.get(request.name())),
-                endpoint(POST, "/v1/tickets", _ -> new Tickets(gateway).issue()),
+                endpoint(POST, "/v1/tickets", new Tickets(gateway)::issue, "stream"),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes readings as text, and answers with their verdicts. */
 record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, LargeBodies largeBodies) {
@@ -54,9 +55,10 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
         Arrival arrival = Arrival.now(gateway);
         TextReader.Format format = format(request);
         TextOptions options = options(request);
+        TicketClocks ticket = Tickets.clocksOf(request);
         return gateway.route(request.name())
-                .thenCompose(route ->
-                        inTurn(request.body(), route, () -> save(request.body(), format, options, route, arrival)))
+                .thenCompose(route -> inTurn(
+                        request.body(), route, () -> save(request.body(), format, options, route, arrival, ticket)))
                 .thenApply(Reply::ok);
     }
 
@@ -69,15 +71,21 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
     }
 
     private CompletableFuture<Summary> save(
-            Body body, TextReader.Format format, TextOptions options, StreamRoute route, Arrival arrival) {
+            Body body,
+            TextReader.Format format,
+            TextOptions options,
+            StreamRoute route,
+            Arrival arrival,
+            @Nullable TicketClocks ticket) {
         try (InputStream in = body.open()) {
             Text text = new Text(format, body::open, body.bytes(), options, false);
             TextReader reader =
                     new TextSeries(route.schema(), List.of(text), () -> wallClockMs(route, arrival)).open(0, in);
             int chunkRows = Frame.maxRows(route.schema());
             Chunk first = reader.read(chunkRows);
-            if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
-                return new Upload(first, reader, route, body.lease(), arrival).save(gateway, parsers.of(body));
+            // A batch has one date, so a request with a ticket shares none.
+            if (ticket != null || first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
+                return new Upload(first, reader, route, body.lease(), arrival, ticket).save(gateway, parsers.of(body));
             }
             if (arrival.heldUp() && arrival.anyRowWasAhead(route.id(), first.readings())) {
                 throw Arrival.sendAgain();

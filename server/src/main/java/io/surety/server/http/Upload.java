@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request's readings as encoded batches. All are parsed before any is sent, so an unreadable body saves nothing. They
@@ -44,17 +45,25 @@ final class Upload {
     private final long streamId;
     private final StreamSchema schema;
     private final Arrival arrival;
+    private final @Nullable TicketClocks ticket;
     private final MemoryBudget.Lease lease;
     private final ArrayDeque<Slice> unsent = new ArrayDeque<>();
     private final Summary.Builder summary = new Summary.Builder(Summary.MAX_REJECTIONS);
     private long verdictBytes;
     private long chargedBytes;
 
-    Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease, Arrival arrival)
+    Upload(
+            Chunk first,
+            TextReader reader,
+            StreamRoute route,
+            MemoryBudget.Lease lease,
+            Arrival arrival,
+            @Nullable TicketClocks ticket)
             throws IOException {
         this.streamId = route.id();
         this.schema = route.schema();
         this.arrival = arrival;
+        this.ticket = ticket;
         this.lease = lease;
         int rows = 0;
         for (Chunk chunk = first; chunk.rows() > 0; chunk = reader.read(Frame.maxRows(route.schema()))) {
@@ -124,16 +133,13 @@ final class Upload {
     }
 
     private CompletableFuture<Verdicts> send(Batch batch, MeteredGateway gateway) {
-        boolean wasAhead = batch.latestMs() > arrival.horizonMs(streamId, schema.aheadMs());
-        if (wasAhead && arrival.heldUp()) {
-            return new HeldUpBatch(arrival, streamId, batch.partition(), ReadingBatch.decode(schema, batch.encoded()))
-                    .save(gateway);
+        Waited waited = null;
+        if (ticket != null) {
+            waited = new Waited.SinceTicket(ticket.of(streamId));
+        } else if (batch.latestMs() > arrival.horizonMs(streamId, schema.aheadMs())) {
+            waited = new Waited.InNode(arrival.streams(), true);
         }
-        return gateway.ingest(
-                streamId,
-                batch.partition(),
-                batch.encoded(),
-                wasAhead ? new Waited.InNode(arrival.streams(), true) : null);
+        return gateway.ingest(streamId, batch.partition(), batch.encoded(), waited);
     }
 
     private synchronized Verdicts charged(Verdicts judged) {

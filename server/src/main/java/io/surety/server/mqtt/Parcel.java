@@ -8,6 +8,7 @@ import io.surety.api.MqttSessions.Wish;
 import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -347,7 +348,8 @@ final class Parcel {
         }
 
         private void failed(SuretyException failure) {
-            if (mustBeSentAgain) {
+            // A device never sends a message again that it wanted no acknowledgement of.
+            if (mustBeSentAgain || (failure instanceof SentBackException && visit.publication().packetId != 0)) {
                 giveUp(failure);
             } else if (failure.code().retryable() || failure.code() == ErrorCode.NOT_FOUND) {
                 // Even with overload, the rows for another partition may have been saved.

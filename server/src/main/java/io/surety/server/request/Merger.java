@@ -5,7 +5,9 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
@@ -93,10 +95,11 @@ public final class Merger {
     /**
      * Gives the verdicts of all a chunk's rows. It fails if any batch that holds one of them does.
      *
-     * @param prompt whether to send as soon as the partition's last batch is answered
+     * @param prompt whether to send as soon as the partition's last batch is answered, and to fail as soon as one batch has
      */
     public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
-        Send send = new Send(chunk.readings().size(), true);
+        // A node tries a message again after other failures, so it must hear if any of its batches was sent back.
+        Send send = new Send(chunk.readings().size(), prompt);
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
@@ -174,9 +177,17 @@ public final class Merger {
                             if (thrown == null) {
                                 batch.complete(verdicts);
                             } else {
-                                batch.fail(Failures.explainIngest(thrown));
+                                fail(batch, Failures.explainIngest(thrown));
                             }
                         },
                         loop);
+    }
+
+    private static void fail(MergedBatch batch, SuretyException failure) {
+        if (failure instanceof SentBackException partly) {
+            batch.sendBack(partly);
+        } else {
+            batch.fail(failure);
+        }
     }
 }

@@ -20,12 +20,14 @@ import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
 import io.surety.platform.HeapBudget;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times the batches that clients of every protocol send through a node. Nothing is paid for each reading. */
@@ -69,11 +71,15 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         long startedNs = System.nanoTime();
         return node.ingest(streamId, partition, batch, waited)
-                .whenComplete((verdicts, _) -> count(streamId, verdicts, startedNs))
-                .thenCompose(verdicts -> savedIfAnyIn(verdicts.runs()).thenApply(_ -> verdicts));
+                .handle((verdicts, thrown) -> thrown == null
+                        ? count(streamId, verdicts, 0, startedNs).thenApply(_ -> verdicts)
+                        : countFailure(streamId, thrown, startedNs)
+                                .thenCompose(_ -> CompletableFuture.<Verdicts>failedFuture(thrown)))
+                .thenCompose(counted -> counted);
     }
 
     private CompletableFuture<Boolean> savedIfAnyIn(List<Verdicts.Run> runs) {
@@ -82,19 +88,24 @@ public final class MeteredGateway implements Gateway {
                 : CompletableFuture.completedFuture(true);
     }
 
-    private void count(long streamId, @Nullable Verdicts verdicts, long startedNs) {
-        if (verdicts == null) {
-            unanswered.inc();
-            return;
-        }
+    private CompletableFuture<Boolean> countFailure(long streamId, Throwable thrown, long startedNs) {
+        unanswered.inc();
+        return (thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof SentBackException partly
+                ? count(streamId, partly.verdicts(), partly.rows().size(), startedNs)
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** Senders are answered after the future. */
+    private CompletableFuture<Boolean> count(long streamId, Verdicts verdicts, int sentBack, long startedNs) {
         node.refusals().countReadings(streamId, verdicts.runs());
         acknowledgement.observe(Unit.nanosToSeconds(System.nanoTime() - startedNs));
         for (Verdict verdict : Verdict.values()) {
-            int count = verdicts.count(verdict);
+            int count = verdicts.count(verdict) - (verdict == Verdict.SAVED ? sentBack : 0);
             if (count > 0) {
                 readings.labelValues(verdict.wireName()).inc(count);
             }
         }
+        return savedIfAnyIn(verdicts.runs());
     }
 
     @Override
