@@ -18,6 +18,7 @@ final class Closer {
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final Proposer proposer;
+    private final RecallPace pace;
     private @Nullable Warden warden;
     private long proposedThrough = Long.MIN_VALUE;
     private long proposedFloor = Long.MIN_VALUE;
@@ -32,6 +33,7 @@ final class Closer {
         this.context = context;
         this.machine = machine;
         this.proposer = proposer;
+        pace = new RecallPace(loop, machine.spec().schema());
     }
 
     @Nullable
@@ -105,8 +107,12 @@ final class Closer {
     }
 
     private void release() {
+        long mostBytes = pace.bytesLeft(proposer.room(), context.shareOfFreeBytes());
+        if (machine.needsRecall() && mostBytes <= 0) {
+            return;
+        }
         try {
-            Command command = machine.needsRecall() ? machine.recall() : new Command.Sync();
+            Command command = machine.needsRecall() ? pace.counted(machine.recall(mostBytes)) : new Command.Sync();
             releasing = true;
             proposer.hurry(command, _ -> released(), _ -> restart(RETRY_MS));
         } catch (MissingSlidesException _) {

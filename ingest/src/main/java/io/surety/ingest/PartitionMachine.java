@@ -116,8 +116,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
-    Command.Recall recall() {
-        return spiller.recall(Math.min(closableThrough(clockMs), cutoffs.lateThrough()));
+    Command.Recall recall(long mostBytes) {
+        return spiller.recall(Math.min(closableThrough(clockMs), cutoffs.lateThrough()), mostBytes);
     }
 
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */

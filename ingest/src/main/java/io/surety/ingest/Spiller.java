@@ -75,8 +75,8 @@ final class Spiller {
      * The pages of the oldest spilled slide, and of those after it that are sure to close. Throws {@link
      * MissingSlidesException} if this replica's copy of a spill awaits repair.
      */
-    Command.Recall recall(long closingThrough) {
-        return new Command.Recall(spills.readThrough(Math.max(spills.oldestSlide(), closingThrough)));
+    Command.Recall recall(long closingThrough, long mostBytes) {
+        return new Command.Recall(spills.readThrough(Math.max(spills.oldestSlide(), closingThrough), mostBytes));
     }
 
     /** Tight packing makes small pages, each of which costs heap even on disk, so it takes more to call for it. */

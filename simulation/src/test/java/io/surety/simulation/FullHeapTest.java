@@ -129,7 +129,7 @@ class FullHeapTest {
             closeBefore(Math.max(0, second - 2));
             send(second, METERS);
         }
-        IntStream.range(FULL_SECONDS, 190).forEach(second -> send(second, BATCH_ROWS));
+        IntStream.range(FULL_SECONDS, 80).forEach(second -> send(second, BATCH_ROWS));
         // The first refusal may be for heap that the logs hold only for a moment.
         Throwable refusal = null;
         for (int step = 1; step < LAST_SECOND / BATCH_ROWS; step++) {

@@ -123,12 +123,12 @@ public final class Spills {
     }
 
     /** Reads some pages of the oldest slides, up to this one, in the order that {@link #takeBack} needs. */
-    public List<Returned> readThrough(long slide) {
+    public List<Returned> readThrough(long slide, long mostBytes) {
         List<Returned> read = new ArrayList<>();
         long bytes = 0;
         for (Map.Entry<Long, List<Stub>> each : bySlide.headMap(slide, true).entrySet()) {
             for (Stub stub : each.getValue().reversed()) {
-                if (bytes >= MOST_BYTES_A_RETURN || read.size() == MOST_PAGES_A_RETURN) {
+                if (bytes >= Math.min(mostBytes, MOST_BYTES_A_RETURN) || read.size() == MOST_PAGES_A_RETURN) {
                     return read;
                 }
                 read.add(new Returned(
