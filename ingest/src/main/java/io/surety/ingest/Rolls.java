@@ -63,9 +63,11 @@ final class Rolls {
         Allowances allowances = machine.allowances();
         boolean full = allowances.isRefusing(slide);
         long givenUp = full ? Long.MAX_VALUE : context.givenUpThrough();
+        // The keys that an earlier open second waits for have not left.
+        long waitsSince = habits().judgedSince(store.closedThrough() + 1);
         long readings = habits().readingsIn(slide);
         return new Roll(
-                habits().rhythms().census(knownAfter(), since),
+                habits().rhythms().census(knownAfter(), Math.min(since, waitsSince)),
                 full ? Roll.Keys.settled(keys.reported()) : keys,
                 readings,
                 RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0),

@@ -57,6 +57,16 @@ class OwedSecondsTest {
     }
 
     @Test
+    void keysThatAnotherPartitionStillWaitsForCountTowardsALaterOutage() {
+        start(3, 300, 0, HOLD_MS);
+        run(15, home -> partitionOf(home) != 0);
+        long first = slide();
+        run(15, home -> partitionOf(home) != 0 && home >= 10);
+
+        assertSaves(first, home -> partitionOf(home) != 0 && home < 10);
+    }
+
+    @Test
     void aFleetThatFailsBitByBitIsHeldOnceItIsUnderItsShare() {
         start(3, 1_000, 0, HOLD_MS);
         long first = slide();
