@@ -60,9 +60,4 @@ public interface StreamsView {
 
     /** The clock from before any pause of the node, during which a request may have waited to be read. */
     long clockBeforePauseMs(long streamId);
-
-    /** When a slide and all before it are due to close. After a change, earlier slides keep the lateness that they had. */
-    default long closesAtMs(StreamDefinition stream, long slide) {
-        return slide * 1000 + stream.schema().latenessMs();
-    }
 }

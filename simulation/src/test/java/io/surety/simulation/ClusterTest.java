@@ -13,6 +13,7 @@ import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -127,6 +128,8 @@ class ClusterTest {
         simulation.await(gateway.advanceClock("readings", (T + 15) * 1000));
         simulation.runFor(30_000);
 
+        assertThatThrownBy(() -> simulation.await(gateway.ingest(route.id(), partition, batch.encode())))
+                .isInstanceOf(SentBackException.class);
         assertThat(simulation
                         .await(gateway.ingest(route.id(), partition, batch.encode()))
                         .of(0))
@@ -155,6 +158,7 @@ class ClusterTest {
         var _ = sendTo.apply(2);
         simulation.runFor(30_000);
 
+        assertThatThrownBy(() -> simulation.await(sendTo.apply(2))).isInstanceOf(SentBackException.class);
         assertThat(simulation.await(sendTo.apply(2)).of(0)).isEqualTo(Verdict.SAVED);
     }
 

@@ -16,8 +16,11 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A backfill of wide rows that do not compress, on nodes whose heaps hold only a few seconds of it. */
+@Execution(ExecutionMode.SAME_THREAD) // Each case keeps about 400 MB on its simulated disks.
 class FullHeapTest {
     private static final long START = 1_700_000_000;
     private static final long HEAP_BYTES = 48 << 20;

@@ -21,7 +21,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
-import io.surety.query.manifest.StreamDefinition;
 import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,12 +87,9 @@ class TermsChangeTest {
         apply("clock: manual, lateness: 1h", "2h");
         advance(T_MS);
         long from = fromSlide(apply("clock: manual, lateness: 2s", "2h"));
-        StreamDefinition stream = gateway(0).streams().streams().getFirst().definition();
 
-        long closeMs = gateway(0).streams().closesAtMs(stream, from + 100);
+        advance((from - 1 + 3_600) * 1000);
 
-        assertThat(closeMs).isEqualTo((from - 1 + 3_600) * 1000);
-        advance(closeMs);
         assertThat(Results.read(cluster, 0, "total", query(from + 100))).hasSize(1);
     }
 

@@ -4,7 +4,6 @@ import io.surety.api.StreamsView;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.protocol.Sighting;
-import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 
 /** The streams of a control state, for the node's servers. */
@@ -37,13 +36,6 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment 
     @Override
     public long clockBeforePauseMs(long streamId) {
         return clockAt(beforePause, streamId);
-    }
-
-    @Override
-    public long closesAtMs(StreamDefinition stream, long slide) {
-        return now.state().map().stream(stream.name())
-                .map(entry -> entry.timetable().closesAtMs(slide))
-                .orElseGet(() -> StreamsView.super.closesAtMs(stream, slide));
     }
 
     private static long clockAt(Stalls.Moment moment, long streamId) {
