@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MappingTest {
     @ParameterizedTest
-    @CsvSource({"tasmota, 2", "shelly, 5", "zigbee2mqtt, 2"})
+    @CsvSource({"tasmota, 2", "shelly, 11", "zigbee2mqtt, 2"})
     void theManifestInForceHasThemAsTheyWereApplied(String example, int mappings) {
         Manifest applied = ManifestCompiler.compile(Examples.text("mqtt/" + example + ".yaml"), Examples.NOTHING);
         assertThat(applied.streams().getFirst().mqtt()).hasSize(mappings);
