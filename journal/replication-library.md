@@ -1,5 +1,7 @@
 # The replication library, and how much of it to use
 
+MicroRaft has since been [replaced](own-raft-core.md).
+
 ## The problem
 
 Every reading passes through a replicated log, so its cost counts against one core for three servers. A leader's failure
