@@ -1,5 +1,7 @@
 # A refused removal lost a stream, and one that was made was denied
 
+This fix has since been [replaced](planned-removals.md).
+
 **Found by** an independent test of backup, restore and removal.
 
 **How it showed.** Of five nodes, control node n1 had missed the making of a stream, n2 had lost its disk, and n3 was down with its own whole. `surety remove n3` was refused, for want of n4 and n5.

@@ -18,8 +18,15 @@ public interface Gateway {
     /** Forms a cluster of these nodes, this one among them. Refused if any of them already belongs to one. */
     CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine);
 
-    /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
-    CompletableFuture<Void> removeNode(String id);
+    /**
+     * Declares that some nodes will never return, so that the others stop waiting for them and rebuild their copies. It is
+     * all or none. Completes with a sentence for each group that may lose something.
+     */
+    CompletableFuture<List<String>> removeNodes(List<String> ids, boolean dryRun);
+
+    default CompletableFuture<List<String>> removeNode(String id) {
+        return removeNodes(List.of(id), false);
+    }
 
     /** For one of the changes below. Those that are given none take their own. */
     CompletableFuture<Ticket> ticket();

@@ -1,23 +1,44 @@
 package io.surety.cli;
 
+import io.surety.query.Json;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
-@Command(name = "remove", description = "Declare that a node will never return, so that its copies are rebuilt.")
+@Command(name = "remove", description = "Declare that nodes will never return, so that their copies are rebuilt.")
 final class RemoveCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "ID", description = "The node's id, as `surety status` shows it.")
-    String id = "";
+    /** Enough for several attempts, each of which may wait some seconds for a slow node. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @Parameters(
+            paramLabel = "ID",
+            arity = "1..*",
+            description = "The nodes' ids, as `surety status` shows them. All are removed, or none.")
+    List<String> ids = new ArrayList<>();
+
+    @Option(names = "--dry-run", description = "Check the removal and say what it would give up, but change nothing.")
+    boolean dryRun;
 
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        cluster.api().removeNode(id);
-        System.out.println("Removed " + id + ". `surety status` lists the replicas that are still missing.");
+        JsonNode reply =
+                Json.MAPPER.readTree(cluster.api().withPatience(PATIENCE).removeNodes(ids, dryRun));
+        String named = String.join(", ", ids);
+        System.out.println(
+                dryRun
+                        ? "Would remove " + named + ". Nothing was changed."
+                        : "Removed " + named + ". `surety status` lists the replicas that are still missing.");
+        reply.path("gives_up").forEach(loss -> System.out.println("  " + loss.asString()));
         return 0;
     }
 }

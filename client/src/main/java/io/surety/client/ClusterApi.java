@@ -98,15 +98,21 @@ public final class ClusterApi {
 
     /** A removal has no ticket, so a refusal that follows an attempt of unknown outcome fails as {@code UNAVAILABLE}. */
     public void removeNode(String id) throws InterruptedException {
+        var _ = removeNodes(List.of(id), false);
+    }
+
+    /** Removes all of some nodes or none, and says what that gives up. A dry run only says so. */
+    public String removeNodes(List<String> ids, boolean dryRun) throws InterruptedException {
+        String id = String.join(",", ids);
         List<SuretyException> repeated = new ArrayList<>();
         try {
-            call(
-                    "/v1/nodes/" + URLEncoder.encode(id, UTF_8),
+            return call(
+                    "/v1/nodes/" + URLEncoder.encode(id, UTF_8) + (dryRun ? "?dry_run=true" : ""),
                     HttpRequest.newBuilder().DELETE(),
                     repeated::add);
         } catch (SuretyException last) {
             throw repeated.stream()
-                    .filter(failure -> !(failure instanceof HttpFailures.NotConnected))
+                    .filter(failure -> !dryRun && !(failure instanceof HttpFailures.NotConnected))
                     .findFirst()
                     .map(unknown -> SuretyException.unavailable("node " + id
                             + " may or may not have been removed, so ask again. One attempt got: " + unknown.detail()

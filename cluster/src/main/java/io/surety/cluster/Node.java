@@ -76,8 +76,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> removeNode(String id) {
-        return done(Async.call(loop, () -> member().control().removeNode(id)));
+    public CompletableFuture<List<String>> removeNodes(List<String> ids, boolean dryRun) {
+        return Async.call(loop, () -> member().control().removeNodes(ids, dryRun));
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.surety.platform.Network;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of the controller. */
 public final class ControlCalls {
@@ -32,8 +33,12 @@ public final class ControlCalls {
     /** Whether a node is to give up all that it holds. */
     public record Drain(String node, boolean drain, Request request) {}
 
-    /** A node to remove, and how many had been removed when that was found safe. */
-    public record Remove(String node, int removedBefore) {}
+    /** Nodes to remove, and how many had been removed when that was found safe. Null if they are banned already. */
+    record Remove(List<String> nodes, @Nullable Integer removedBefore) {
+        static Remove ordered(List<String> nodes) {
+            return new Remove(nodes, null);
+        }
+    }
 
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
@@ -55,8 +60,8 @@ public final class ControlCalls {
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_SESSIONS = edit("place-sessions", Codec.BOOLEAN);
-    public static final Method<String, Long> CHECK_REMOVAL = edit("check-removal", Codec.STRING);
-    public static final Method<Remove, Long> REMOVE_NODE = edit("remove-node", Codec.json(Remove.class));
+    static final Method<Boolean, Long> PROVE_LEAD = edit("prove-lead", Codec.BOOLEAN);
+    static final Method<Remove, Long> REMOVE_NODES = edit("remove-nodes", Codec.json(Remove.class));
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));

@@ -6,17 +6,18 @@ import io.surety.consensus.GroupSpec;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.KeptEntry;
-import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Partitioning;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.history.History;
 import io.surety.control.lineage.JoinCalls;
+import io.surety.control.removal.Order;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.load.WorkerLoop;
 import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Identity;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of the control group. While it leads, it runs a {@link Controller}. Used on its own loop. */
 public final class ControlReplica {
+    private static final long RETRY_MS = 100;
+
     private final Links links;
     private final WorkerLoop loop;
     private final Waiters watchers;
@@ -42,6 +45,7 @@ public final class ControlReplica {
     private final ControlView view;
     private @Nullable Controller controller;
     private long ledTerm;
+    private long orderedInTerm;
     private long ledSinceMs;
     private boolean deleted;
 
@@ -162,10 +166,9 @@ public final class ControlReplica {
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
         office.serve(JoinCalls.JOIN, request -> controller().join(request));
-        office.serve(
-                ControlCalls.CHECK_REMOVAL,
-                node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
-        office.serve(ControlCalls.REMOVE_NODE, order -> controller().remove(order));
+        // Unlike a barrier, this needs no agreement on the time.
+        office.serve(ControlCalls.PROVE_LEAD, _ -> controller().editMembers(_ -> {}));
+        office.serve(ControlCalls.REMOVE_NODES, order -> controller().remove(order));
         office.serve(ControlCalls.DRAIN, order -> controller().drain(order));
         office.serve(
                 ControlCalls.DELETE_TASK,
@@ -232,12 +235,41 @@ public final class ControlReplica {
             controller.stop();
             controller = null;
         }
-        if (leads && controller == null) {
+        if (leads && controller == null && !carriesOutOrder(term)) {
             ledTerm = term;
             ledSinceMs = links.platform().clock().monotonicMs();
             controller = new Controller(links, this, rootsFactory.apply(this));
-            controller.start(view.takeOrderedRemovals(), view.excusesAController());
+            controller.start();
         }
+    }
+
+    /** The election may have rested on a removal. Until that is committed the map may be an old one, so nobody acts on it. */
+    private boolean carriesOutOrder(long term) {
+        Order order = view.standingOrder();
+        if (order == null || state().map().removed().containsAll(order.nodes())) {
+            return false;
+        }
+        if (orderedInTerm != term) {
+            orderedInTerm = term;
+            ControlState.Update update = order.applyTo(
+                    state(), bestTimeMs(), links.platform().random().nextLong());
+            Runnable again = () -> {
+                orderedInTerm = 0;
+                leaderChanged();
+            };
+            Async.when(
+                    loop,
+                    group.propose(ControlMachine.update(update)),
+                    _ -> again.run(),
+                    _ -> loop.schedule(RETRY_MS, again));
+        }
+        return true;
+    }
+
+    /** Cluster time, or this node's own while too few agree. */
+    long bestTimeMs() {
+        long nowMs = links.clock().nowMs();
+        return nowMs != ClusterClock.UNKNOWN ? nowMs : links.platform().clock().wallMs();
     }
 
     private void stateChanged() {

@@ -6,6 +6,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Resumption;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.lineage.Joining;
+import io.surety.control.removal.Order;
 import io.surety.dataflow.feed.FeedDirectory;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
@@ -48,6 +49,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     private final StateTree tree;
     private final Uplink uplink;
     private final Removals removals;
+    private final Recovery recovery;
     private final Joining joining;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
@@ -75,6 +77,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
         lease.onAnswer(this::compareWith);
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
+        this.recovery = new Recovery(links, formation, this);
         this.removals = new Removals(links, formation, this);
         this.joining = new Joining(links, formation, this);
     }
@@ -168,9 +171,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
 
     @Override
     public boolean isGivenUp(FeedId feed, String node) {
-        return ofControlGroup(feed)
-                ? isGivenUpByControl(node)
-                : formation.identity().removed().contains(node);
+        return isRemoved(node);
     }
 
     @Override
@@ -228,23 +229,14 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     }
 
     /** Called on the main loop. */
-    public CompletableFuture<Boolean> removeNode(String id) {
-        return removals.remove(id);
+    public CompletableFuture<List<String>> removeNodes(List<String> ids, boolean dryRun) {
+        return removals.remove(ids, dryRun);
     }
 
-    /** Whether this run began on a directory that had never joined. */
-    boolean startedEmpty() {
-        return joining.startedEmpty();
-    }
-
-    /** Whether the control group has been told to go on without one of its nodes. */
-    public boolean excusesAController() {
-        return controllers().stream().anyMatch(removals::isExcused);
-    }
-
-    /** The removals for whose sake this node may have been elected. Each is given once. */
-    public List<ControlCalls.Remove> takeOrderedRemovals() {
-        return removals.takeOrders();
+    /** The removal for whose sake this node may be elected. */
+    @Nullable
+    Order standingOrder() {
+        return recovery.standing();
     }
 
     public CompletableFuture<ControlState> reached(long version) {
@@ -252,8 +244,8 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     }
 
     @Override
-    public boolean isGivenUpByControl(String node) {
-        return formation.identity().removed().contains(node) || removals.isExcused(node);
+    public boolean isRemoved(String node) {
+        return formation.identity().removed().contains(node);
     }
 
     private static boolean ofControlGroup(FeedId feed) {
@@ -380,6 +372,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
                     formation.update(identity.at(
                             state.version(), map.nodes(), map.control().hosts(), map.removed())),
                     _ -> {});
+            recovery.follow(state);
             lease.hold(state.version(), map.history().version(), true);
             listeners.forEach(Runnable::run);
             waiters.wake();

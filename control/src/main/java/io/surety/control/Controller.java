@@ -68,7 +68,6 @@ final class Controller {
     /** The least version that the last change of a definition can have. */
     private long redefinedAt = -1;
 
-    private boolean electedWithoutANode;
     private boolean stopped;
 
     Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
@@ -85,10 +84,7 @@ final class Controller {
         this.splitter = new Splitter(links, loop);
     }
 
-    /** Its election may have rested on these removals, so they are its first commits. */
-    void start(List<ControlCalls.Remove> ordered, boolean withoutANode) {
-        electedWithoutANode = withoutANode;
-        ordered.forEach(order -> Async.when(loop, remove(order), _ -> {}, _ -> {}));
+    void start() {
         marksVersion = replica.state().version();
         stateChanged();
         recorder.start();
@@ -125,19 +121,11 @@ final class Controller {
 
     /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
     CompletableFuture<Long> editMembers(Consumer<Draft> change) {
-        return edits.add(
-                () -> {
-                    long nowMs = links.clock().nowMs();
-                    return draftAt(
-                            nowMs != ClusterClock.UNKNOWN
-                                    ? nowMs
-                                    : links.platform().clock().wallMs());
-                },
-                Edits.Change.of(change));
+        return edits.add(() -> draftAt(replica.bestTimeMs()), Edits.Change.of(change));
     }
 
     CompletableFuture<Long> remove(ControlCalls.Remove order) {
-        return editMembers(draft -> NodeEdits.remove(draft, order.node(), order.removedBefore()));
+        return editMembers(draft -> NodeEdits.remove(draft, order.nodes(), order.removedBefore()));
     }
 
     CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
@@ -267,7 +255,7 @@ final class Controller {
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
         if (isResumptionDue()) {
-            draft.resume(links.peers().generation().value(), electedWithoutANode);
+            draft.resume(links.peers().generation().value(), false);
         }
         return draft;
     }

@@ -65,6 +65,7 @@ public final class Peers {
     private final List<Runnable> cutOffListeners = new ArrayList<>();
     private final Map<String, Long> pingedAtMs = new HashMap<>();
     private final Map<String, Long> answeredPingAtMs = new HashMap<>();
+    private final Map<String, Long> heardAtMs = new HashMap<>();
     private final Map<String, TypicalDelay> roundTrips = new HashMap<>();
     private final Map<String, Spell> spells = new HashMap<>();
     private final Map<String, Long> probeUntilMs = new TreeMap<>();
@@ -141,6 +142,11 @@ public final class Peers {
     /** Whether a node answers this one's own pings. Hearsay of one that has stopped lingers for a second longer. */
     public boolean answersDirectly(String node) {
         return silentAtMs.containsKey(node) && reachable(node);
+    }
+
+    /** Whether an answer of a node's has lately arrived, however late it was. */
+    public boolean heardWithin(String node, long ms) {
+        return heardAtMs.getOrDefault(node, Hearsay.NEVER) > platform.clock().monotonicMs() - ms;
     }
 
     /** The neighbours and spares that answer. Safe on any loop. */
@@ -306,6 +312,7 @@ public final class Peers {
             return;
         }
         answeredPingAtMs.put(from, pong.askedAtMs());
+        heardAtMs.put(from, platform.clock().monotonicMs());
         // The answer that opens a link is old through no fault of its node.
         long answeredAtMs = links.excuses(from) ? platform.clock().monotonicMs() : pong.askedAtMs();
         silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, answeredAtMs + REACHABLE_MS));

@@ -321,8 +321,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> removeNode(String id) {
-        return beforeRemoval.get().thenCompose(_ -> note("remove " + id));
+    public CompletableFuture<List<String>> removeNodes(List<String> ids, boolean dryRun) {
+        return beforeRemoval
+                .get()
+                .thenCompose(_ -> note((dryRun ? "plan to remove " : "remove ") + String.join(" and ", ids)))
+                .thenApply(_ -> List.of());
     }
 
     @Override

@@ -2,12 +2,16 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Of the control nodes, n1 is down for a while, and then n2 and n3 are lost. The recovery takes the map back to n1's.
+ * Of the control nodes, n1 is down for a while, and then n2 and n3 are lost. Its log is behind the other nodes' map.
  * Every partition still has a whole copy.
  */
 class RemovalAfterAMissedMoveTest extends Restoring {
@@ -32,6 +36,62 @@ class RemovalAfterAMissedMoveTest extends Restoring {
         loseTwoAndRecover();
 
         assertNothingIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAStreamThatWasMadeAndSplitMeanwhile(boolean allWereStopped) {
+        makeAndSplitWithoutTheFirst("1h");
+        if (allWereStopped) {
+            IntStream.range(1, 5).forEach(node -> cluster.machine(node).powerLoss());
+            IntStream.of(3, 4).forEach(cluster::restart);
+        }
+
+        loseTwoAndRecover();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void tasksWhoseLostResultsCannotBeMadeAgainAreDeletedAndNotAnsweredWrongly() {
+        makeAndSplitWithoutTheFirst("1s");
+        closeThrough(1_000);
+        send(1_000, 1_003, 1);
+        cluster.simulation().runFor(20_000);
+        assertThat(places()).hasSize(4);
+
+        loseTwoAndRecover();
+
+        assertThat(allReasons()).isEmpty();
+        assertThat(cluster.status(0).tasks()).isEmpty();
+        assertThat(cluster.status(0).decisions()).anyMatch(made -> made.cause().contains("their input is gone"));
+        declare(withPartitions(4));
+        send(1_003, 1_005, 1);
+        assertThat(sums(0, "homes", 1_005)).endsWith(20L, 40L, 60L, 80L, 100L);
+    }
+
+    private void makeAndSplitWithoutTheFirst(String retain) {
+        cluster = new SimulatedCluster(1, 5);
+        stop(0);
+        cluster.simulation().runFor(3_000);
+        applyAtTheSecond(2, retain);
+        closeThrough(0);
+        cluster.simulation().runFor(3_000);
+        send(0, 2, 1);
+        applyAtTheSecond(4, retain);
+        cluster.simulation().runFor(30_000);
+        send(2, 5, 1);
+        assertThat(cluster.simulation()
+                        .await(cluster.gateway(1).route("readings"))
+                        .partitions())
+                .hasSizeGreaterThan(3);
+    }
+
+    private void applyAtTheSecond(int partitions, String retain) {
+        String text = withPartitions(partitions).replace("    contract:", "    retain: " + retain + "\n    contract:");
+        cluster.simulation()
+                .await(cluster.gateway(1)
+                        .apply(ManifestCompiler.compile(text, new Manifest(List.of(), List.of())), false));
     }
 
     private void saveAndStopTheFirst() {

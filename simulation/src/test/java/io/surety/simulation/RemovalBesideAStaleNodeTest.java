@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.ClusterStatus;
 import io.surety.api.FileSizes;
@@ -15,14 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Of the control nodes, n1 has missed the making of a stream, n2 has lost its disk, and n3 is down with its own whole.
- * An election without n3 gives up the stream, so it must come with n3's removal, and the answer must say so.
+ * An election without n3 gives up its log, so it must come with n3's removal, and with the other nodes' map.
  */
 class RemovalBesideAStaleNodeTest extends Restoring {
     private static final String REMOVED = "removed";
+
+    /** A node whose answers take this long never counts as reachable. */
+    private static final int STARVED_MS = 700;
 
     @ParameterizedTest
     @CsvSource({"false, 0", "false, 1", "false, 3", "true, 0", "true, 1", "true, 3"})
@@ -67,6 +70,18 @@ class RemovalBesideAStaleNodeTest extends Restoring {
     }
 
     @Test
+    void soItCanInOneCommand() {
+        loseAZoneInAStopOfAllNodes();
+
+        assertThat(cluster.simulation().await(cluster.gateway(3).removeNodes(List.of("n7", "n3", "n6"), false)))
+                .isEmpty();
+
+        cluster.awaitServing();
+        send(3, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    @Test
     void nodesThatAreSlowToJoinAfterTheElectionAreNotTakenForDown() {
         loseAZoneInAStopOfAllNodes();
         CompletableFuture<String> reply = startRemoving(0, 2);
@@ -75,8 +90,75 @@ class RemovalBesideAStaleNodeTest extends Restoring {
         IntStream.of(3, 4).forEach(node -> cluster.machine(node).pause(5_000));
         cluster.simulation().runFor(15_000);
 
-        assertThat(reply.getNow("no reply")).contains("ask again").doesNotContain("also without");
+        assertThat(reply.getNow("no reply")).isEqualTo(REMOVED);
         assertThat(remove(0, 2)).isEqualTo(REMOVED);
+    }
+
+    @Test
+    void norAreNodesThatAreShortOfCpuFromTheStart() {
+        form(9);
+        int[] starved = sharersOfAPartition();
+        stop(2);
+        IntStream.of(starved).forEach(node -> delayAnswers(node, STARVED_MS));
+        cluster.simulation().runFor(3_000);
+
+        assertThat(remove(0, 2)).contains("did not answer in time").doesNotContain("also without");
+        IntStream.of(starved).forEach(node -> delayAnswers(node, 0));
+        assertThat(remove(0, 2)).isEqualTo(REMOVED);
+    }
+
+    @Test
+    void andSuchANodeIsNotRemoved() {
+        form(4);
+        delayAnswers(3, STARVED_MS);
+        cluster.simulation().runFor(3_000);
+
+        assertThat(remove(0, 3)).contains("n4 still answers");
+    }
+
+    private void delayAnswers(int node, int ms) {
+        cluster.simulation().network().delaySending(cluster.machine(node).address(), ms);
+    }
+
+    @Test
+    void aDryRunSaysWhatIsGivenUpAndChangesNothing() {
+        form(5);
+        leaveTheStreamOnTheThirdAlone(false);
+
+        assertThat(cluster.simulation().await(cluster.gateway(0).removeNodes(List.of("n3"), true)))
+                .contains("the control group loses whatever only n2 and n3 held, and goes on from the copy on n1");
+
+        cluster.simulation().runFor(10_000);
+        assertNothingIsLost();
+    }
+
+    @Test
+    void twoNodesThatShareAGroupAreNotRemovedTogether() {
+        form(5);
+        stop(1, 2);
+        cluster.simulation().runFor(3_000);
+
+        assertThatThrownBy(() -> cluster.simulation().await(cluster.gateway(0).removeNodes(List.of("n2", "n3"), false)))
+                .hasMessageContainingAll("no node was removed", "could never be rebuilt");
+
+        restartStopped(1, 2);
+        cluster.awaitServing();
+    }
+
+    /** The inquiry ends after a second. These times then fall among the order, the ban, the election and the commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_012, 1_015, 1_020, 1_100})
+    void aRemovalThatIsCutShortIsFinishedByTheNext(int afterMs) {
+        form(5);
+        leaveTheStreamOnTheThirdAlone(false);
+        var _ = startRemoving(3, 2);
+        cluster.simulation().runFor(afterMs);
+        IntStream.of(0, 1, 3, 4).forEach(node -> cluster.machine(node).powerLoss());
+        supervise(5);
+
+        assertThat(remove(0, 2)).isEqualTo(REMOVED);
+
+        assertGoesOnWithoutTheThird();
     }
 
     private void loseAZoneInAStopOfAllNodes() {
@@ -129,7 +211,6 @@ class RemovalBesideAStaleNodeTest extends Restoring {
 
     /** No node has a map, and no log names its founders, so only a controller can find that a removed node still votes. */
     @Test
-    @ExpectedToFail("the control group has gone on without the node by the time that it can refuse")
     void aRefusalAfterAStopOfAllNodesAndAnUnfinishedRemovalLosesNothing() {
         form(6);
         stop(3, 4);
@@ -208,15 +289,21 @@ class RemovalBesideAStaleNodeTest extends Restoring {
     }
 
     private void assertGoesOnWithoutTheThird() {
-        for (int second = 0; second < 30; second++) {
-            restartStopped(0, 1, 3, 4);
-            cluster.simulation().runFor(1_000);
-        }
+        supervise(30);
         assertThat(allReasons()).isEmpty();
         assertThat(cluster.status(4).nodes())
                 .filteredOn(node -> node.id().equals("n3"))
                 .map(ClusterStatus.NodeStatus::state)
                 .containsExactly(REMOVED);
+        send(3, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    private void supervise(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            restartStopped(0, 1, 3, 4);
+            cluster.simulation().runFor(1_000);
+        }
     }
 
     private void restartStopped(int... nodes) {

@@ -1,6 +1,7 @@
 package io.surety.consensus.store;
 
 import io.surety.consensus.model.Entry;
+import io.surety.consensus.model.Members;
 import io.surety.consensus.model.Position;
 import io.surety.consensus.model.Snapshot;
 import io.surety.consensus.model.Vote;
@@ -64,7 +65,17 @@ public final class StoredGroup {
         endsAfterGap = !chains && entry.index() > base.index();
     }
 
-    private Position last() {
+    /** The latest that the log names. Only a snapshot names the founders, so there may be none. */
+    public Members members() {
+        for (Entry entry : entries.reversed()) {
+            if (entry.content() instanceof Members latest) {
+                return latest;
+            }
+        }
+        return snapshot == null ? Members.founders(List.of()) : snapshot.members();
+    }
+
+    public Position last() {
         return entries.isEmpty() ? base : entries.getLast().position();
     }
 }

@@ -54,7 +54,7 @@ public final class CatalogEdits {
         draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
 
-    static void deleteTask(Draft draft, TaskEntry task) {
+    static void deleteTask(Draft draft, TaskEntry task, String cause) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         draft.removeTask(task.id());
         ClusterMap without = draft.map();
@@ -62,7 +62,7 @@ public final class CatalogEdits {
                 .filter(counts -> !without.readersOf(stream.id(), counts).isEmpty())
                 .toList();
         draft.put(stream.withLayout(stream.partitions(), stillUsed));
-        draft.record("deleted task " + task.name(), "requested");
+        draft.record("deleted task " + task.name(), cause);
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {

@@ -78,6 +78,16 @@ public record ControlState(
         return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
 
+    /** The founding state with the members and control nodes that were last heard of, for a node that has stored no other. */
+    public static ControlState remembered(Identity identity) {
+        ControlState first = founding(identity);
+        Draft draft = new Draft(first, 0);
+        identity.nodes().forEach(draft::put);
+        identity.removed().forEach(draft::removeNode);
+        draft.placeControl(first.map.control().moveTo(identity.controllers()));
+        return new ControlState(0, draft.map(), first.clocks, first.marks, first.settled);
+    }
+
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
         return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, settled);

@@ -122,6 +122,10 @@ public final class Draft {
         Token token = Resumption.lastOf(base.map()).next(id);
         // A new controller's first commit may be a removal.
         resumptions.removeIf(drafted -> drafted.token().number() == token.number());
+        // A map that was carried over to an older log lists some that the log never reached.
+        resumptions.replaceAll(listed -> listed.afterVersion() > base.version()
+                ? new Resumption(listed.token(), base.version(), safe, byRemoval)
+                : listed);
         resumptions.add(new Resumption(token, base.version(), safe, byRemoval));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
         interruptLoads();
@@ -129,6 +133,10 @@ public final class Draft {
 
     void interruptLoads() {
         clocks.replaceAll((_, clock) -> clock.interrupted());
+    }
+
+    void skipVersionsThrough(long heard) {
+        version = Math.max(version, heard + 1);
     }
 
     public void put(Enrolment enrolment) {

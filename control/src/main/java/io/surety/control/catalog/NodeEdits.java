@@ -7,6 +7,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class NodeEdits {
@@ -49,44 +50,66 @@ public final class NodeEdits {
         draft.put(node);
     }
 
-    /** Takes how many nodes had been removed when the groups were seen to outlive this one. */
-    public static void remove(Draft draft, String id, int removedBefore) {
+    /** Takes how many nodes had been removed when the groups were seen to outlive these, or null if it is too late to refuse. */
+    public static void remove(Draft draft, List<String> ids, @Nullable Integer removedBefore) {
         ClusterMap map = draft.map();
-        if (map.node(id).isEmpty()) {
+        if (map.removed().containsAll(ids)) {
             return;
         }
-        requireCopiesWithout(map, id);
-        if (map.removed().size() > removedBefore) {
-            throw new SuretyException(
-                    ErrorCode.CONFLICT, "node " + id + " was not removed, since another just has been; ask again");
+        if (removedBefore != null) {
+            requireCopiesWithout(map, ids);
+            if (map.removed().size() > removedBefore) {
+                throw notRemoved(ErrorCode.CONFLICT, ids, "another just has been; ask again");
+            }
         }
-        if (map.control().hosts().contains(id)) {
+        if (map.control().hosts().stream().anyMatch(ids::contains)) {
             // Whatever only that node held is given up, although other nodes may have seen it.
             draft.resume(Generation.lowestAt(draft.clusterTimeMs()), true);
         }
-        draft.removeNode(id);
-        draft.record("removed node " + id, "requested");
+        strikeOff(draft, ids);
     }
 
-    public static void requireCopiesWithout(ClusterMap map, String id) {
-        for (Part part : Part.allOf(map)) {
-            List<String> hosts = part.placement().hosts();
-            long left = hosts.stream()
-                    .filter(node -> !node.equals(id) && !map.removed().contains(node))
-                    .count();
-            if (hosts.contains(id) && left < FEWEST_COPIES) {
-                throw wouldStrand(id, part.title());
+    public static void strikeOff(Draft draft, List<String> ids) {
+        for (String id : ids) {
+            if (!draft.map().removed().contains(id)) {
+                draft.removeNode(id);
+                draft.record("removed node " + id, "requested");
             }
         }
     }
 
-    public static SuretyException wouldStrand(String id, String part) {
-        return new SuretyException(
+    public static void requireCopiesWithout(ClusterMap map, List<String> ids) {
+        for (Part part : Part.allOf(map)) {
+            List<String> hosts = part.placement().hosts();
+            long left = hosts.stream()
+                    .filter(node -> !ids.contains(node) && !map.removed().contains(node))
+                    .count();
+            if (hosts.stream().anyMatch(ids::contains) && left < FEWEST_COPIES) {
+                throw wouldStrand(ids, hosts, part.title());
+            }
+        }
+    }
+
+    public static SuretyException wouldStrand(List<String> ids, List<String> holders, String part) {
+        String needed = ids.stream().filter(holders::contains).toList().getLast();
+        return notRemoved(
                 ErrorCode.CONFLICT,
-                "node " + id + " was not removed by this request, since " + part
-                        + " could never be rebuilt without it; start " + id
+                ids,
+                part + " could never be rebuilt; start " + needed
                         + " again, on any machine, with an empty directory and --seeds if its own is lost."
-                        + " It can be removed once `surety status --wait` returns");
+                        + (ids.size() > 1 ? " Then remove the rest. " : " ")
+                        + needed + " can be removed once `surety status --wait` returns");
+    }
+
+    public static SuretyException running(String id) {
+        return new SuretyException(ErrorCode.CONFLICT, "node " + id + " is running; stop it before removing it");
+    }
+
+    public static SuretyException notRemoved(ErrorCode code, List<String> ids, String reason) {
+        return new SuretyException(
+                code,
+                (ids.size() == 1 ? "node " + ids.getFirst() + " was not" : "no node was")
+                        + " removed by this request, since " + reason);
     }
 
     public static void drain(Draft draft, String id, boolean drain) {

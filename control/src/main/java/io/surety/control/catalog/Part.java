@@ -4,15 +4,17 @@ import io.surety.dataflow.feed.FeedId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that is placed as a whole: a partition, a value range, the control group or a {@link SideGroup}.
  *
  * @param name that of its first feed, or {@link #CONTROL}
+ * @param group its consensus group, if it has one
  * @param title how decisions refer to it
  * @param started whether its replicas exist yet
  */
-public record Part(Kind kind, String name, String title, Placement placement, boolean started) {
+public record Part(Kind kind, String name, @Nullable String group, String title, Placement placement, boolean started) {
     public static final String CONTROL = "control";
 
     /** Partitions and the control group run consensus. The owners of a range have no leader. */
@@ -54,15 +56,15 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
     }
 
     public Part with(Placement newPlacement) {
-        return new Part(kind, name, title, newPlacement, started);
+        return new Part(kind, name, group, title, newPlacement, started);
     }
 
     private static Part control(ClusterMap map) {
-        return new Part(Kind.CONTROL, CONTROL, "the control group", map.control(), true);
+        return new Part(Kind.CONTROL, CONTROL, CONTROL, "the control group", map.control(), true);
     }
 
     private static Part side(SideGroup group) {
-        return new Part(Kind.CONTROL, group.name(), group.title(), group.placement(), true);
+        return new Part(Kind.CONTROL, group.name(), group.name(), group.title(), group.placement(), true);
     }
 
     private static StreamEntry placed(StreamEntry stream, Function<Part, Placement> place) {
@@ -71,6 +73,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
             partitions.add(partition.withPlacement(place.apply(new Part(
                     Kind.PARTITION,
                     FeedId.blocks(stream.id(), partition.number()).toString(),
+                    stream.groupOf(partition.number()),
                     "partition " + partition.number() + " of " + stream.name(),
                     partition.placement(),
                     stream.start() != null))));
@@ -82,6 +85,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
                 Part part = new Part(
                         Kind.RANGE,
                         FeedId.counts(counts.id(), ranges.size()).toString(),
+                        null,
                         "value range " + ranges.size() + " of " + stream.name(),
                         range.placement(),
                         true);

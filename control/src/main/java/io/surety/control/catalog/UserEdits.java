@@ -46,7 +46,8 @@ public final class UserEdits {
                             "task",
                             name,
                             draft.map().task(name),
-                            request.overtakenBy(draft).tasks()));
+                            request.overtakenBy(draft).tasks()),
+                    "requested");
             return new Applied(List.of(), deleted(name));
         });
     }

@@ -210,7 +210,7 @@ final class Comparison {
 
     private List<String> others() {
         return formation.identity().controllers().stream()
-                .filter(node -> !node.equals(links.self()) && !control.isGivenUpByControl(node))
+                .filter(node -> !node.equals(links.self()) && !control.isRemoved(node))
                 .toList();
     }
 }

@@ -55,7 +55,7 @@ public final class Joining {
         ControlState state();
 
         /** Whether the control group is not to wait for a node. */
-        boolean isGivenUpByControl(String node);
+        boolean isRemoved(String node);
     }
 
     private final Links links;
@@ -110,9 +110,10 @@ public final class Joining {
         return obstacle;
     }
 
-    /** Whether this run began on a directory that had never joined. */
-    public boolean startedEmpty() {
-        return directory.startedEmpty();
+    /** Null while the directory has never joined. */
+    public @Nullable Lineage joinedDirectory() {
+        Lineage lineage = directory.lineage();
+        return lineage != null && lineage.hasJoined() ? lineage : null;
     }
 
     /** Whether this directory has been in use since before a version. */

@@ -80,7 +80,7 @@ public record Lineage(
     }
 
     /** Whoever holds a token from before all of these is out of date, and has nothing against the directory. */
-    boolean includes(Token held) {
+    public boolean includes(Token held) {
         return held.number() < confirmed.getFirst().number() || confirmed.contains(held) || offered.contains(held);
     }
 

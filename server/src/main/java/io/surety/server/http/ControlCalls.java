@@ -53,7 +53,14 @@ record ControlCalls(Gateway gateway) {
     }
 
     CompletableFuture<Reply> removeNode(Request request) {
-        return answer(gateway.removeNode(request.name()), Map.of("removed", request.name()));
+        boolean dryRun = request.parameters().flag("dry_run");
+        return gateway.removeNodes(List.of(request.name().split(",", -1)), dryRun)
+                .thenApply(givesUp -> {
+                    ObjectNode reply =
+                            Json.MAPPER.createObjectNode().put(dryRun ? "removable" : "removed", request.name());
+                    givesUp.forEach(loss -> reply.withArrayProperty("gives_up").add(loss));
+                    return Reply.ok(reply);
+                });
     }
 
     CompletableFuture<Reply> drainNode(Request request, boolean drain) {

@@ -102,7 +102,7 @@ public final class Endpoints {
                 endpoint(POST, "/v1/backup/NAME", new BackupCall(gateway, compiler)::post),
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),
-                endpoint(DELETE, "/v1/nodes/NAME", control::removeNode));
+                endpoint(DELETE, "/v1/nodes/NAME", control::removeNode, "dry_run"));
     }
 
     /** The endpoints at a path, one for each method. */

@@ -114,8 +114,8 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> removeNode(String id) {
-        return node.removeNode(id);
+    public CompletableFuture<List<String>> removeNodes(List<String> ids, boolean dryRun) {
+        return node.removeNodes(ids, dryRun);
     }
 
     @Override

@@ -1,0 +1,100 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import io.surety.operators.keyed.KeyedOperators;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Joins the state in a surviving control log to a later map, which says where the readings are. The marks stay the log's,
+ * since the results after those are lost, and all that they were made from must be computed again.
+ */
+public final class CarriedMap {
+    private CarriedMap() {}
+
+    public static Draft draft(ControlState logged, ControlState newest, long nowMs) {
+        ClusterMap map = newest.map();
+        boolean missed = map.version() > logged.map().version();
+        Draft draft = new Draft(
+                missed
+                        ? new ControlState(
+                                logged.version(), map, newest.clocks(), marks(logged, newest), newest.settled())
+                        : logged,
+                nowMs);
+        draft.skipVersionsThrough(newest.version());
+        if (missed) {
+            for (StreamEntry stream : map.startedStreams()) {
+                stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
+                leaveSpentSlides(draft, stream);
+            }
+        }
+        return draft;
+    }
+
+    /** A feed that the log has not heard of begins again. */
+    private static SortedMap<String, Mark> marks(ControlState logged, ControlState newest) {
+        SortedMap<String, Mark> marks = new TreeMap<>();
+        for (StreamEntry stream : newest.map().startedStreams()) {
+            marks.put(FeedId.blocks(stream.id(), 0).family(), new Mark(stream.origin(), stream.origin()));
+            for (CountsEntry counts : stream.counts()) {
+                marks.put(FeedId.counts(counts.id(), 0).family(), new Mark(counts.start() - 1, counts.start()));
+            }
+            for (TaskEntry task : newest.map().tasksOf(stream.id())) {
+                List.of(FeedId.globals(task.id()), FeedId.results(task.id()), FeedId.rows(task.id(), 0))
+                        .forEach(feed -> marks.put(feed.family(), new Mark(task.start(), task.start())));
+            }
+        }
+        marks.putAll(logged.marks());
+        marks.keySet().retainAll(newest.marks().keySet());
+        return marks;
+    }
+
+    /** Such counts cannot be computed again, but they were on two disks. */
+    private static void keepIfBoundariesAreForgotten(Draft draft, CountsEntry counts, ControlState newest) {
+        FeedId rings = FeedId.counts(counts.id(), 0);
+        if (counts.layoutAt(draft.markOf(rings).safe() + 1).isEmpty()) {
+            draft.advanceMark(
+                    rings,
+                    Long.MIN_VALUE,
+                    Objects.requireNonNull(newest.markOfPart(rings)).safe());
+        }
+    }
+
+    /** The map no longer says who had a deleted parent's slides, so a result that was made of them now would be wrong. */
+    private static void leaveSpentSlides(Draft draft, StreamEntry stream) {
+        long spent = stream.partitions().stream()
+                .filter(child -> child.parent() != null
+                        && stream.partition(child.parent().number()).isEmpty())
+                .mapToLong(PartitionEntry::after)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        List<TaskEntry> tasks = draft.map().tasksOf(stream.id());
+        boolean needed = draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < spent
+                && tasks.stream().anyMatch(task -> madeThrough(draft, stream, task) < spent);
+        for (TaskEntry task : tasks) {
+            if (needed) {
+                CatalogEdits.deleteTask(
+                        draft, task, "its latest results were lost with the control nodes, and their input is gone");
+            } else if (task.plan().keyed() != null) {
+                draft.advanceMark(FeedId.results(task.id()), spent, Long.MIN_VALUE);
+            }
+        }
+        draft.advanceMark(FeedId.blocks(stream.id(), 0), spent, Long.MIN_VALUE);
+    }
+
+    /** The slide after which a task needs blocks. */
+    private static long madeThrough(Draft draft, StreamEntry stream, TaskEntry task) {
+        long counted = stream.counts().stream()
+                .mapToLong(counts -> draft.markOf(FeedId.counts(counts.id(), 0)).safe())
+                .reduce(Long.MAX_VALUE, Math::min);
+        if (task.plan().keyed() == null) {
+            return counted;
+        }
+        long rows = draft.markOf(FeedId.rows(task.id(), 0)).safe();
+        long decided = draft.markOf(FeedId.results(task.id())).safe();
+        return Math.min(counted, Math.min(decided, KeyedOperators.readsAfter(task.plan(), rows)));
+    }
+}

@@ -1,0 +1,22 @@
+package io.surety.control.removal;
+
+import io.surety.control.catalog.CarriedMap;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.NodeEdits;
+import java.util.List;
+
+/**
+ * A removal that has passed its checks, and without which the control group cannot go on.
+ *
+ * @param newest the latest control state that a surviving node knew. The surviving logs may end before it.
+ */
+public record Order(List<String> nodes, ControlState newest) {
+    /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
+    public ControlState.Update applyTo(ControlState logged, long nowMs, long random) {
+        Draft draft = CarriedMap.draft(logged, newest, nowMs);
+        NodeEdits.strikeOff(draft, nodes);
+        draft.resume(random, true);
+        return draft.state().since(logged.version());
+    }
+}
