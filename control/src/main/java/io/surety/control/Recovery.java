@@ -109,6 +109,7 @@ final class Recovery {
                 leaving.stream()
                         .filter(node -> links.peers().heardWithin(node, LINGER_MS))
                         .toList(),
+                control.joined(),
                 state.version(),
                 controllers,
                 control.joining().joinedDirectory(),

@@ -104,8 +104,8 @@ final class Removals {
                         vouched.map(CompletableFuture::completedFuture).orElseGet(() -> newest(witnesses)),
                         state -> {
                             links.peers().requireMajority();
-                            Findings findings = new Findings(
-                                    nodes, state.map(), witnesses, awaited(state, lastTry), vouched.isPresent());
+                            Findings findings =
+                                    Findings.of(nodes, state, witnesses, awaited(state, lastTry), vouched.isPresent());
                             return new Planned(findings, state, findings.plan());
                         }));
     }

@@ -3,6 +3,7 @@ package io.surety.control.removal;
 import io.surety.api.NodeAddress;
 import io.surety.consensus.LogSummary;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Placement;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -24,13 +26,15 @@ import java.util.stream.Stream;
  *
  * @param leaving the nodes to remove
  * @param map the newest. It has version 0 if no node knows one, as on the directories of an earlier release.
- * @param witnesses what the nodes that answered said
+ * @param answers all that came
+ * @param witnesses those that came from directories of the map's history, by node
  * @param awaited nodes that may yet answer, and so are not taken for down
  * @param hasController whether a controller has vouched for the map
  */
 public record Findings(
         List<String> leaving,
         ClusterMap map,
+        List<Testimony> answers,
         SortedMap<String, Testimony> witnesses,
         Set<String> awaited,
         boolean hasController) {
@@ -41,6 +45,18 @@ public record Findings(
      * @param givesUp a sentence for each group that may lose something
      */
     public record Plan(List<String> electors, List<String> givesUp) {}
+
+    /** A node that the controller keeps out, or that knows a later state than the chosen one, has no copy to offer. */
+    public static Findings of(
+            List<String> leaving,
+            ControlState state,
+            SortedMap<String, Testimony> answers,
+            Set<String> awaited,
+            boolean hasController) {
+        SortedMap<String, Testimony> witnesses = new TreeMap<>(answers);
+        witnesses.values().removeIf(said -> hasController ? !said.joined() : said.version() > state.version());
+        return new Findings(leaving, state.map(), List.copyOf(answers.values()), witnesses, awaited, hasController);
+    }
 
     /**
      * The witness with the newest control state. A state that lists none of the surviving control nodes' directories comes
@@ -205,11 +221,7 @@ public record Findings(
     }
 
     private List<String> said(Function<Testimony, List<String>> nodes) {
-        return witnesses.values().stream()
-                .map(nodes)
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
+        return answers.stream().map(nodes).flatMap(List::stream).distinct().toList();
     }
 
     private SuretyException needs(List<String> silent, String part) {
@@ -221,7 +233,8 @@ public record Findings(
                                 + ", from which nothing has come for seconds. If that has stopped, start it first,"
                                 + " with an empty directory and its own id if its machine is lost")
                 : refusal(
-                        ErrorCode.UNAVAILABLE, NodeAddress.named(slow.stream()) + " did not answer in time; ask again");
+                        ErrorCode.UNAVAILABLE,
+                        NodeAddress.named(slow.stream()) + " did not answer in time, or has yet to join; ask again");
     }
 
     private SuretyException refusal(ErrorCode code, String reason) {

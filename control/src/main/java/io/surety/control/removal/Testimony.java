@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Testimony(
         List<String> running,
         List<String> lingering,
+        boolean joined,
         long version,
         SortedMap<String, Token> controllers,
         @Nullable Lineage directory,
