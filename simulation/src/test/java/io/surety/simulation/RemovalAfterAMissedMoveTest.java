@@ -26,6 +26,7 @@ class RemovalAfterAMissedMoveTest extends Restoring {
         loseTwoAndRecover();
 
         assertNothingIsLost();
+        assertThat(places()).as("the drain has been kept").noneMatch(nodes -> nodes.contains("n4"));
     }
 
     @Test
