@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,7 +34,7 @@ public record Findings(
         List<String> leaving,
         ClusterMap map,
         List<Testimony> answers,
-        SortedMap<String, Testimony> witnesses,
+        Map<String, Testimony> witnesses,
         Set<String> awaited,
         boolean hasController) {
     /**
@@ -50,10 +49,10 @@ public record Findings(
     public static Findings of(
             List<String> leaving,
             ControlState state,
-            SortedMap<String, Testimony> answers,
+            Map<String, Testimony> answers,
             Set<String> awaited,
             boolean hasController) {
-        SortedMap<String, Testimony> witnesses = new TreeMap<>(answers);
+        Map<String, Testimony> witnesses = new TreeMap<>(answers);
         witnesses.values().removeIf(said -> hasController ? !said.joined() : said.version() > state.version());
         return new Findings(leaving, state.map(), List.copyOf(answers.values()), witnesses, awaited, hasController);
     }
@@ -62,7 +61,7 @@ public record Findings(
      * The witness with the newest control state. A state that lists none of the surviving control nodes' directories comes
      * last: those have been put back to before it, on purpose.
      */
-    public static Optional<String> bestInformed(SortedMap<String, Testimony> witnesses) {
+    public static Optional<String> bestInformed(Map<String, Testimony> witnesses) {
         return witnesses.entrySet().stream()
                 .max(Map.Entry.comparingByValue(Comparator.comparing((Testimony said) -> listsAny(said, witnesses))
                         .thenComparingLong(Testimony::version)))
