@@ -31,8 +31,16 @@ public interface MqttSessions {
      *
      * @param turn from {@link Opened}
      * @param sequence rises with each step of a connection, so that one which is repeated or held up has no effect
+     * @param unsureFromMs the group's age at its CONNECT or before, if it was opened only after its CONNACK. Its turn then
+     *     does not show that it is the client's latest, so it yields to any other that has bound a message since.
      */
-    record Caller(Connection connection, long turn, long sequence) {}
+    record Caller(Connection connection, long turn, long sequence, long unsureFromMs) {
+        public static final long SURE = Long.MAX_VALUE;
+
+        public Caller(Connection connection, long turn, long sequence) {
+            this(connection, turn, sequence, SURE);
+        }
+    }
 
     /**
      * A PUBLISH at QoS 1 or 2.
@@ -99,8 +107,10 @@ public interface MqttSessions {
      *
      * @param turn orders the connections of a group's clients
      * @param packetIds those that stand for messages
+     * @param ageMs for how long the group has run
      */
-    record Opened(long turn, boolean resumed, int subscriptions, List<Integer> packetIds) implements Reply {}
+    record Opened(long turn, boolean resumed, int subscriptions, List<Integer> packetIds, long ageMs)
+            implements Reply {}
 
     /** A message's times in one stream. If they are inherited, rows may have been saved under them already. */
     record Stamped(List<Stamp> stamps, boolean inherited) implements Reply {}

@@ -15,6 +15,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.InSession;
+import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients whose sessions outlast their connections. Each connection is to a new node. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -243,5 +245,64 @@ class MqttSessionsTest {
         client.publish(1, "timed", "7,1,1");
         expect(MqttMessageType.CONNACK);
         expect(MqttMessageType.PUBACK);
+    }
+
+    @Test
+    void aPersistentOneIsNotToldOfItsSessionBeforeThatIsKnown() throws IOException {
+        connect(false);
+        sessions.beforeCommit = _ -> {
+            sessions.beforeCommit = _ -> completedFuture(null);
+            return CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        };
+        assertThat(connect(false)).isTrue();
+    }
+
+    /** The first node is too slow to open the session before it welcomes the client. */
+    private CompletableFuture<Void> publishAtASlowNode() throws IOException {
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+        sessions.beforeCommit = _ -> {
+            sessions.beforeCommit = _ -> completedFuture(null);
+            asked.complete(null);
+            return caughtUp;
+        };
+        connect(true);
+        client.publish(1, "meter", "1,1");
+        expectNoAnswerYet();
+        asked.join();
+        return caughtUp;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aConnectionThatIsOpenedLateSavesNothingBehindItsResend(boolean seesTheCut) throws Exception {
+        CompletableFuture<Void> caughtUp = publishAtASlowNode();
+        if (seesTheCut) {
+            hangUp();
+        }
+        connect(true);
+        client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBACK);
+        await(() -> sessions.taken.stream().anyMatch(step -> step instanceof InSession(var _, MqttSessions.Release _)));
+        sessions.replies.clear();
+
+        caughtUp.complete(null);
+        await(() -> sessions.replies.stream()
+                .anyMatch(reply ->
+                        reply instanceof MqttSessions.Stamped || MqttSessions.Status.SUPERSEDED.equals(reply)));
+        assertThat(sessions.replies).noneMatch(MqttSessions.Stamped.class::isInstance);
+        assertThat(gateway.saved).hasSize(1);
+
+        connect(false);
+        client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).as("the id was free for an equal reading").hasSize(2);
+    }
+
+    @Test
+    void itIsServedIfTheClientHasStayed() throws IOException {
+        publishAtASlowNode().complete(null);
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(1);
     }
 }

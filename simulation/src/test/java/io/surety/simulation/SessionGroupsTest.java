@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 class SessionGroupsTest {
     private static final FileSizes SNAPSHOT_OFTEN = new FileSizes(256 << 10, 1 << 10, FileSizes.DEFAULT.feeds());
 
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, SNAPSHOT_OFTEN);
-    private final int groups =
+    private SimulatedCluster cluster = new SimulatedCluster(1, 3, SNAPSHOT_OFTEN);
+    private int groups =
             cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
     private final List<Stamp> given = new ArrayList<>();
     private long connections;
@@ -97,6 +97,40 @@ class SessionGroupsTest {
         cluster.machine(1).kill();
         cluster.simulation().runFor(3_000);
         publishThrough(5);
+        cluster.simulation().requireNoHalt();
+    }
+
+    @Test
+    void theyOutliveTheRemovalOfEveryNodeThatFirstHeldThem() {
+        publishThrough(0);
+        for (int old = 0; old < 3; old++) {
+            cluster.addNode();
+            cluster.awaitServing();
+            cluster.machine(old).kill();
+            cluster.simulation().runFor(5_000);
+            cluster.simulation().await(cluster.gateway(3).removeNode(cluster.id(old)));
+            publishThrough(3);
+            cluster.simulation().runFor(20_000);
+            assertThat(cluster.status(3).missingReplicas()).isEmpty();
+        }
+        publishThrough(5);
+        cluster.simulation().requireNoHalt();
+    }
+
+    /** A packet id may have been freed since the backup, and would then hide a new reading. */
+    @Test
+    void aRestoredClusterHasNoneAndPlacesItsOwn() {
+        publishThrough(0);
+        BackupMachine operator = new BackupMachine(cluster.simulation());
+        operator.backUp(cluster);
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+        }
+        cluster = operator.restore(4);
+        groups = 4;
+        given.clear();
+        publishThrough(0);
+        publishThrough(3);
         cluster.simulation().requireNoHalt();
     }
 }

@@ -56,6 +56,11 @@ final class Session {
     boolean closed;
     int subscriptions;
     private long usedAtMs;
+
+    /** When a message was last bound, by any connection and by one before the present. */
+    private long boundAtMs = Long.MIN_VALUE;
+
+    private long boundByOthersAtMs = Long.MIN_VALUE;
     private SortedMap<Integer, Binding> bindings = new TreeMap<>();
     private long bytes = BYTES;
 
@@ -78,6 +83,7 @@ final class Session {
                 binding.answered = Answered.FREEING_THE_ID;
             }
         }
+        boundByOthersAtMs = boundAtMs;
         connection = next;
         turn = nextTurn;
         sequence = 0;
@@ -88,7 +94,9 @@ final class Session {
 
     /** Opens that were held up can give a connection a second turn, under which its old steps would pass for new. */
     boolean belongsTo(Caller caller) {
-        return connection.equals(caller.connection()) && turn == caller.turn();
+        return connection.equals(caller.connection())
+                && turn == caller.turn()
+                && boundByOthersAtMs < caller.unsureFromMs();
     }
 
     private boolean isResumable(long nowMs) {
@@ -125,6 +133,12 @@ final class Session {
         return sameConnection || nowMs > binding.leftAtMs + CLOSE_PATIENCE_MS ? Match.NEW : Match.NOT_KNOWN_YET;
     }
 
+    /** Whether a bound message cannot be answered, and so give back its room, until this one is. */
+    boolean waitsFor(Packet packet) {
+        return bindings.values().stream()
+                .anyMatch(binding -> binding.nonce == connection.nonce() && binding.number > packet.number());
+    }
+
     /** Has a packet's id stand for the binding, with one more stamp if that is given. */
     void bind(Packet packet, Binding binding, @Nullable Stamp added, long nowMs) {
         drop(packet.id());
@@ -136,6 +150,7 @@ final class Session {
         }
         binding.sequence = sequence;
         binding.boundAtMs = nowMs;
+        boundAtMs = nowMs;
         bindings.put(packet.id(), binding);
         bytes += binding.bytes();
     }
@@ -220,12 +235,15 @@ final class Session {
     void write(ByteWriter out) {
         SessionCalls.CONNECTION.write(out, connection);
         out.putVarint(turn).putSigned(usedAtMs).putVarint(sequence);
+        out.putSigned(boundAtMs).putSigned(boundByOthersAtMs);
         BINDINGS.write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
     }
 
     static Session read(ByteReader in) {
         Session session = new Session(SessionCalls.CONNECTION.read(in), in.getVarint(), in.getSigned());
         session.sequence = in.getVarint();
+        session.boundAtMs = in.getSigned();
+        session.boundByOthersAtMs = in.getSigned();
         session.resumed = in.getBoolean();
         session.closed = in.getBoolean();
         session.subscriptions = in.getByte();

@@ -77,7 +77,11 @@ final class SessionCalls {
             case TakeTime take -> WISH.write(out.putByte(1), take.wish());
             case InSession(Caller caller, Action action) -> {
                 CONNECTION.write(out.putByte(2), caller.connection());
-                writeAction(out.putVarint(caller.turn()).putVarint(caller.sequence()), action);
+                writeAction(
+                        out.putVarint(caller.turn())
+                                .putVarint(caller.sequence())
+                                .putSigned(caller.unsureFromMs()),
+                        action);
             }
         }
     }
@@ -86,7 +90,10 @@ final class SessionCalls {
         return switch (in.getCount(2)) {
             case 0 -> new Open(CONNECTION.read(in), in.getBoolean());
             case 1 -> new TakeTime(WISH.read(in));
-            default -> new InSession(new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint()), readAction(in));
+            default ->
+                new InSession(
+                        new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint(), in.getSigned()),
+                        readAction(in));
         };
     }
 
@@ -119,13 +126,15 @@ final class SessionCalls {
 
     private static void writeReply(ByteWriter out, Reply reply) {
         switch (reply) {
-            case Opened opened ->
+            case Opened opened -> {
                 PACKET_IDS.write(
                         out.putByte(0)
                                 .putVarint(opened.turn())
                                 .putBoolean(opened.resumed())
                                 .putByte(opened.subscriptions()),
                         opened.packetIds());
+                out.putSigned(opened.ageMs());
+            }
             case Stamped stamped -> {
                 STAMPS.write(out.putByte(1), stamped.stamps());
                 out.putBoolean(stamped.inherited());
@@ -136,7 +145,7 @@ final class SessionCalls {
 
     private static Reply readReply(ByteReader in) {
         return switch (in.getCount(2)) {
-            case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in));
+            case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
             case 1 -> new Stamped(STAMPS.read(in), in.getBoolean());
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };

@@ -126,7 +126,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         } else if (!session.connection.equals(connection)) {
             session.passTo(connection, lastTurn, open.mayResume(), ageMs);
         }
-        return new Opened(session.turn, session.resumed, session.subscriptions, session.packetIds());
+        return new Opened(session.turn, session.resumed, session.subscriptions, session.packetIds(), ageMs);
     }
 
     private Reply act(Caller caller, Action action, long maxBytes) {
@@ -180,7 +180,9 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         Binding binding = earlier != null && match == Session.Match.SAME ? earlier : new Binding(packet.digest());
         if (match == Session.Match.NOT_KNOWN_YET) {
             return Status.AGAIN;
-        } else if (earlier == null && (bytes >= maxBytes || session.bytes() >= maxBytes / 4)) {
+        } else if (earlier == null
+                && (bytes >= maxBytes || session.bytes() >= maxBytes / 4)
+                && !session.waitsFor(packet)) {
             return Status.FULL;
         } else if (binding.settled) {
             session.bind(packet, binding, null, ageMs);

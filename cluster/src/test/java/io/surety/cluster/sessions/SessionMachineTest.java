@@ -226,4 +226,16 @@ class SessionMachineTest {
         assertThat(machine.bytes()).isLessThan(maxBytes);
         assertThat(times(new Link(0, HOUR_MS).publish(1, true))).isEqualTo(given);
     }
+
+    @Test
+    void aFullGroupTakesAMessageWhoseAnswerOthersInItWaitFor() {
+        Link link = new Link(0, HOUR_MS);
+        maxBytes = 0;
+        assertThat(link.publish(1, false)).isEqualTo(Status.FULL);
+        Packet first = link.last;
+        maxBytes = 1_000;
+        assertThat(link.publish(2, false)).isInstanceOf(Stamped.class);
+        assertThat(link.act(new Bind(first, wish(0b11, nowMs), false))).isInstanceOf(Stamped.class);
+        assertThat(link.publish(3, false)).isEqualTo(Status.FULL);
+    }
 }

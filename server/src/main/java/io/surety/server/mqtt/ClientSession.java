@@ -44,6 +44,7 @@ final class ClientSession {
     private final Device device;
     private final EventLoop loop;
     private final Connection connection;
+    private final long connectedAtNs = System.nanoTime();
 
     /** The ids that may stand for a message in the session, each with its number on this connection, or 0. */
     private final Map<Integer, Long> numbersById = new HashMap<>();
@@ -53,6 +54,7 @@ final class ClientSession {
 
     private @Nullable Opened opened;
     private @Nullable Future<?> touching;
+    private long unsureFromMs = Caller.SURE;
     private long sequence;
     private long answeredThrough;
     private int subscriptions;
@@ -105,6 +107,9 @@ final class ClientSession {
         return take(new Open(connection, mayResume)).thenApply(reply -> {
             if (reply instanceof Opened session) {
                 opened = session;
+                if (!device.awaitsWelcome()) {
+                    unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - connectedAtNs);
+                }
                 session.packetIds().forEach(id -> numbersById.putIfAbsent(id, 0L));
                 if (connection.expiryMs() > 0 && !closed) {
                     long periodMs = MqttSessions.TOUCH_PERIOD_MS;
@@ -209,7 +214,7 @@ final class ClientSession {
         return opened == null
                 ? CompletableFuture.failedFuture(
                         SuretyException.unavailable("the client's session could not be opened"))
-                : take(new InSession(new Caller(connection, opened.turn(), ++sequence), action));
+                : take(new InSession(new Caller(connection, opened.turn(), ++sequence, unsureFromMs), action));
     }
 
     private CompletableFuture<Reply> take(Step step) {

@@ -163,6 +163,10 @@ final class Device {
         waiting.forEach(this::send);
     }
 
+    boolean awaitsWelcome() {
+        return held != null;
+    }
+
     /** Whether answers wait for the CONNACK. */
     boolean holdsAnswers() {
         List<MqttMessage> waiting = held;
