@@ -357,7 +357,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
-                footprint.bytes(judge.chargedWeight()) + allowances.heapBytes(),
+                footprint.bytes(judge.chargedWeight())
+                        + allowances.heapBytes()
+                        + holds.habits().heapBytes(),
                 retired ? 0 : store.keys().weight());
     }
 
