@@ -1,14 +1,7 @@
 package io.surety.platform.host;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,21 +15,6 @@ final class PageCache {
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
-
-    /** Linked on first use. */
-    private static final class Libc {
-        static final MethodHandle OPEN =
-                link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
-        static final MethodHandle ADVISE =
-                link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-        static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-
-        @SuppressWarnings("restricted") // The JDK has no call that evicts a file.
-        private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
-        }
-    }
 
     private PageCache() {}
 

@@ -82,7 +82,7 @@ class HostDiskTest {
         AtomicInteger attempts = new AtomicInteger();
         Io.run("open", Path.of("file"), () -> {
             if (attempts.incrementAndGet() < 3) {
-                throw new FileSystemException("file", null, "Too many open files");
+                throw new FileSystemException("file", null, Libc.describe(24));
             }
         });
         assertThat(attempts).hasValue(3);
