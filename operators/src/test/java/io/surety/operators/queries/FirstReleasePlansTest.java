@@ -1,7 +1,10 @@
 package io.surety.operators.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.PlanFit;
@@ -14,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs tasks as the first release stored them. The readings are in the windows that end at 101 and 102. */
 class FirstReleasePlansTest {
@@ -63,23 +65,28 @@ class FirstReleasePlansTest {
                 .contains("\"rows\":[[");
     }
 
+    /** The old plan negates each reading. */
     @Test
-    @ExpectedToFail("the plan negates each reading, and a measure cannot change while its readings are in a window")
-    void aDescendingPercentileTakesTheLowestNumber() {
-        TaskDefinition task = stored("descending");
-        List<Reading> lowest = List.of(new Reading(100_000, "a", 1, 1, 0, Long.MIN_VALUE));
-
-        assertThat(rows(task.plan(), lowest, 102)).isEqualTo(rows(Reading.plan(task.sql()), lowest, 102));
+    void aDescendingPercentileTakesTheLowestNumberOnceAddedAgain() {
+        assertFailsUntilAddedAgain(
+                "descending", new Reading(100_000, "a", 1, 1, 0, Long.MIN_VALUE), "-9223372036854775808");
     }
 
-    /** The level does not fit in hundredths, but the sum does. */
+    /** The old plan brings the level to hundredths first. It does not fit there, but the sum does. */
     @Test
-    @ExpectedToFail("the plan brings both operands to one scale first, and a measure cannot change")
-    void onlyTheSumOfTwoScalesHasToFit() {
-        TaskDefinition task = stored("two-scales");
-        List<Reading> large = List.of(new Reading(100_000, "a", 1, 1, -100, Long.MAX_VALUE / 100 + 1));
+    void onlyTheSumOfTwoScalesHasToFitOnceAddedAgain() {
+        assertFailsUntilAddedAgain(
+                "two-scales", new Reading(100_000, "a", 1, 1, -100, Long.MAX_VALUE / 100 + 1), "92233720368547758.00");
+    }
 
-        assertThat(rows(task.plan(), large, 102)).isEqualTo(rows(Reading.plan(task.sql()), large, 102));
+    private static void assertFailsUntilAddedAgain(String name, Reading reading, String value) {
+        TaskDefinition task = stored(name);
+
+        assertThatThrownBy(() -> rows(task.plan(), List.of(reading), 102))
+                .isInstanceOfSatisfying(
+                        SuretyException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.QUERY_FAILED))
+                .hasMessageContainingAll("window_end 101", "too large for its type");
+        assertThat(rows(Reading.plan(task.sql()), List.of(reading), 102)).contains(value + "]]");
     }
 
     private static TaskDefinition stored(String name) {
