@@ -15,20 +15,20 @@ final class Admission extends ChannelInboundHandlerAdapter {
     private static final long WARN_EVERY_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final String port;
-    private final int percent;
+    private final ClientFiles.Kind kind;
     private final ClientFiles files;
     private long nextWarningNs = System.nanoTime();
 
-    Admission(String port, int percent, ClientFiles files) {
+    Admission(String port, ClientFiles.Kind kind, ClientFiles files) {
         this.port = port;
-        this.percent = percent;
+        this.kind = kind;
         this.files = files;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel connection = (Channel) accepted;
-        if (files.admit(connection, percent)) {
+        if (files.admit(connection, kind)) {
             context.fireChannelRead(connection);
             return;
         }

@@ -8,12 +8,21 @@ import java.util.SequencedSet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The clients' share of the process's open files. A node that cannot open a data file waits, and then halts, so they get only what it
  * leaves, with room for its own files to double. Thread-safe.
  */
 final class ClientFiles {
+    enum Kind {
+        DEVICE,
+        OTHER
+    }
+
+    /** Of the clients' files. The rest keeps a fleet from locking its operators out. */
+    private static final int DEVICES_PERCENT = 89;
+
     private static final int MAX_CONNECTIONS = 112_500;
     /** So that operators can reach a node that is short of files. */
     private static final int LEAST_CONNECTIONS = 32;
@@ -26,9 +35,13 @@ final class ClientFiles {
 
     private final long maxFiles;
     private final LongSupplier openFiles;
-    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
+    private final SequencedSet<Channel> devices = new LinkedHashSet<>();
+    private final SequencedSet<Channel> others = new LinkedHashSet<>();
     private long admitted;
+    /** Connections are taken up to this many. */
     private long limit;
+    /** Past this many they are closed: the node's own files have used up half of their room. */
+    private long ceiling;
 
     ClientFiles(long maxFiles, LongSupplier openFiles) {
         this.maxFiles = maxFiles;
@@ -41,23 +54,34 @@ final class ClientFiles {
         return new ClientFiles(system.getMaxFileDescriptorCount(), system::getOpenFileDescriptorCount);
     }
 
-    /** Takes a connection unless clients hold so many percent of their share. */
-    synchronized boolean admit(Channel connection, int percent) {
-        if (connections.size() >= limit * percent / 100) {
+    /** Takes a connection if there is room. Devices that came while the limit was higher cannot use up the reserve. */
+    synchronized boolean admit(Channel connection, Kind kind) {
+        boolean fits = kind == Kind.DEVICE ? held() < devicesShare() : (held() < limit || others.size() < reserve());
+        if (!fits) {
             return false;
         }
         admitted++;
+        SequencedSet<Channel> connections = kind == Kind.DEVICE ? devices : others;
         connections.add(connection);
-        var _ = connection.closeFuture().addListener(_ -> forget(connection));
+        var _ = connection.closeFuture().addListener(_ -> forget(connections, connection));
+        shed();
         return true;
     }
 
-    private synchronized void forget(Channel connection) {
+    private long devicesShare() {
+        return limit * DEVICES_PERCENT / 100;
+    }
+
+    private long reserve() {
+        return Math.max(LEAST_CONNECTIONS, limit - devicesShare());
+    }
+
+    private synchronized void forget(SequencedSet<Channel> connections, Channel connection) {
         connections.remove(connection);
     }
 
     synchronized int held() {
-        return connections.size();
+        return devices.size() + others.size();
     }
 
     void keepMeasuring(ScheduledExecutorService timer) {
@@ -75,11 +99,10 @@ final class ClientFiles {
         }
     }
 
-    /** Closes the newest connections if the node's own files have used up half of their room. */
     void measure() {
         long heldLessAdmitted;
         synchronized (this) {
-            heldLessAdmitted = connections.size() - admitted;
+            heldLessAdmitted = held() - admitted;
         }
         long open = countOpenFiles();
         synchronized (this) {
@@ -87,14 +110,27 @@ final class ClientFiles {
             long own = Math.max(0, open - (heldLessAdmitted + admitted));
             long spare = Math.max(Math.max(LEAST_SPARE_FILES, maxFiles / 10), own);
             limit = Math.clamp(maxFiles - own - spare, LEAST_CONNECTIONS, MAX_CONNECTIONS);
-            long excess = own + connections.size() + spare / 2 - maxFiles;
-            connections.reversed().stream()
-                    .filter(Channel::isRegistered)
-                    .limit(Math.clamp(excess, 0, Math.max(0, connections.size() - limit)))
+            ceiling = Math.max(limit, maxFiles - own - spare / 2);
+            shed();
+        }
+    }
+
+    /** Closes what is past the ceiling, from each kind only what is past its share. */
+    private void shed() {
+        long excess = held() - ceiling;
+        if (excess > 0) {
+            Stream.concat(newestPast(devicesShare(), devices), newestPast(reserve(), others))
+                    .limit(excess)
                     .toList()
                     .forEach(connection -> {
                         var _ = connection.close();
                     });
         }
+    }
+
+    private static Stream<Channel> newestPast(long share, SequencedSet<Channel> connections) {
+        return connections.reversed().stream()
+                .filter(Channel::isRegistered)
+                .limit(Math.max(0, connections.size() - share));
     }
 }

@@ -32,8 +32,6 @@ public final class Server implements AutoCloseable {
     private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
     private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
     private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
-    /** Of the clients' files. The rest keeps a fleet from locking its operators out. */
-    private static final int MQTT_FILES_PERCENT = 89;
 
     /** A connection that overflows its queue waits a second or more to try again. By Linux's default, each holds 4,096. */
     private static final int MQTT_ACCEPT_QUEUES = 8;
@@ -103,19 +101,19 @@ public final class Server implements AutoCloseable {
                 new MqttPort(gateway, merger, server.keeping, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
         Listener listener = new Listener(server.accepting, access, bindHost);
         try {
-            server.httpPort =
-                    listener.listen(httpPort, 1, server.httpLoops, new Admission("HTTP", 100, files), http::serve);
+            server.httpPort = listener.listen(
+                    httpPort, 1, server.httpLoops, new Admission("HTTP", ClientFiles.Kind.OTHER, files), http::serve);
             server.ingestPort = listener.listen(
                     ingestPort,
                     1,
                     server.binaryLoops,
-                    new Admission("binary", 100, files),
+                    new Admission("binary", ClientFiles.Kind.OTHER, files),
                     pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
             server.mqttPort = listener.listen(
                     mqttPort,
                     MQTT_ACCEPT_QUEUES,
                     server.mqttLoops,
-                    new Admission("MQTT", MQTT_FILES_PERCENT, files),
+                    new Admission("MQTT", ClientFiles.Kind.DEVICE, files),
                     mqtt::serve);
         } catch (UncheckedIOException e) {
             server.close();

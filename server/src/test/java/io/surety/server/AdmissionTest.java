@@ -6,12 +6,15 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
     private final List<EmbeddedChannel> clients = new ArrayList<>();
     private long ownFiles = 200;
     private final ClientFiles files = new ClientFiles(1024, this::countAsTheJdkDoes);
-    private final EmbeddedChannel port = new EmbeddedChannel(new Admission("test", 100, files));
+    private final EmbeddedChannel port = new EmbeddedChannel(new Admission("test", ClientFiles.Kind.OTHER, files));
+    private final EmbeddedChannel mqtt = new EmbeddedChannel(new Admission("MQTT", ClientFiles.Kind.DEVICE, files));
 
     private long countAsTheJdkDoes() {
         if (ownFiles + open() >= 1024) {
@@ -25,10 +28,38 @@ class AdmissionTest {
     }
 
     private void connect(int count) {
+        connect(port, count);
+    }
+
+    private void connect(EmbeddedChannel to, int count) {
         for (int client = 0; client < count; client++) {
             clients.add(new EmbeddedChannel());
-            port.writeInbound(clients.getLast());
+            to.writeInbound(clients.getLast());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200,505", "300,505", "400,392", "500,242"})
+    void aFleetLeavesRoomForOthersWhenTheNodesOwnFilesGrow(long grownTo, long devicesLeft) {
+        connect(mqtt, 1000);
+        assertThat(open()).isEqualTo(505);
+        ownFiles = grownTo;
+        files.measure();
+        connect(mqtt, 100);
+        connect(32);
+        assertThat(open()).isEqualTo(devicesLeft + 32);
+        files.measure();
+        assertThat(clients.subList(1100, 1132)).allMatch(EmbeddedChannel::isOpen);
+    }
+
+    @Test
+    void devicesPastTheirShareMakeWayBeforeNewerClients() {
+        connect(mqtt, 1000);
+        connect(40);
+        ownFiles = 400;
+        files.measure();
+        assertThat(open()).isEqualTo(1024 - 400 - 200);
+        assertThat(clients.subList(1000, 1040)).allMatch(EmbeddedChannel::isOpen);
     }
 
     @Test
