@@ -3,8 +3,10 @@ package io.surety.server.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -48,9 +50,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable Arriving arriving;
     private @Nullable ResultStream stream;
+    private @Nullable ChannelFuture refusalWritten;
     private boolean answering;
     private boolean wholeReplyLeaving;
     private boolean closing;
+    /** The client will send no more, but may still be reading. */
+    private boolean inputEnded;
 
     HttpConnection(HttpPort port) {
         this.port = port;
@@ -83,6 +88,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         }
         channel.config().setAutoRead(backlog.isEmpty());
+        if (inputEnded && !answering) {
+            (refusalWritten == null ? channel.newSucceededFuture() : refusalWritten)
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
     }
 
     private void read(Channel channel, HttpObject message) {
@@ -172,7 +181,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 HttpResponse response = new DefaultHttpResponse(version, HttpResponseStatus.OK);
                 response.headers()
                         .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
-                        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+                        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                        // Or nginx holds lines back until its buffer is full.
+                        .set("x-accel-buffering", "no");
                 HttpUtil.setTransferEncodingChunked(response, chunked);
                 HttpUtil.setKeepAlive(response, keepAlive && chunked);
                 var _ = channel.writeAndFlush(response);
@@ -207,7 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void refuse(Channel channel, FullHttpResponse response) {
         stop();
         HttpUtil.setKeepAlive(response, false);
-        channel.writeAndFlush(response).addListener(_ -> {
+        refusalWritten = channel.writeAndFlush(response).addListener(_ -> {
             var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
         });
         var _ = channel.eventLoop()
@@ -260,6 +271,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            work(context.channel());
+        }
         // Netty fires the first event even while a reply is slowly being read.
         if (event instanceof IdleStateEvent idle && (!answering || (wholeReplyLeaving && !idle.isFirst()))) {
             var _ = context.close();

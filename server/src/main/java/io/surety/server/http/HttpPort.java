@@ -1,5 +1,6 @@
 package io.surety.server.http;
 
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -15,6 +16,9 @@ public final class HttpPort {
     /** Past this, the codec drops the connection unanswered. Reading stops while requests wait, so one read bounds them. */
     private static final int MAX_PIPELINED = READ_BYTES / "GET / HTTP/1.1\r\n".length();
 
+    /** A sign-in proxy adds cookies and tokens of several KiB each. */
+    private static final int MAX_HEADER_BYTES = 64 << 10;
+
     final Endpoints endpoints;
     final BrowserGuard guard;
     final Access access;
@@ -28,8 +32,11 @@ public final class HttpPort {
     }
 
     public void serve(ChannelPipeline pipeline) {
+        pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         pipeline.addLast(
-                new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(READ_BYTES), MAX_PIPELINED),
+                new HttpServerCodec(
+                        new HttpDecoderConfig().setMaxChunkSize(READ_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES),
+                        MAX_PIPELINED),
                 new HttpConnection(this));
     }
 }
