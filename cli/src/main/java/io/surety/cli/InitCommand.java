@@ -5,11 +5,11 @@ import io.surety.api.NodeAddress;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
+import io.surety.client.NodeUrl;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.Role;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -96,7 +96,8 @@ final class InitCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(url + " needs --secrets DIR");
             }
             if (secretsDirectory != null
-                    && (!url.matches("https://[^/@]+:\\d+/?") || URI.create(url).getHost() == null)) {
+                    && (!url.matches("https://[^/@]+:\\d+/?")
+                            || NodeUrl.parse(url).getHost() == null)) {
                 throw new IllegalArgumentException(
                         "with --secrets, a node's URL looks like https://10.0.0.1:7400, not " + url);
             }
@@ -108,7 +109,7 @@ final class InitCommand implements Callable<Integer> {
             secrets.share(name);
         }
         for (String url : urls) {
-            String host = URI.create(url).getHost().replaceAll("[\\[\\]]", "");
+            String host = NodeUrl.parse(url).getHost().replaceAll("[\\[\\]]", "");
             System.out.println(
                     "The node at " + host + " needs a copy of " + secrets.provide(host) + " as its --secrets.");
         }

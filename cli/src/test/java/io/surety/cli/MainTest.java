@@ -38,6 +38,9 @@ class MainTest {
         assertRefused(
                 "there is no file", "apply", directory.resolve("none.yaml").toString());
         assertRefused("a node's URL looks like", "status", "--url", "localhost:1");
+        assertRefused("underscore", "status", "--url", "http://meters_node1:1");
+        assertRefused("underscore", "init", "--secrets", "target/unmade", "--secrets-only", "https://meters_node1:1");
+        assertRefused("port number", "status", "--url", "http://localhost:74o0");
         assertRefused("CSV holds whole rows", "results", "task", "--format", "csv", "--rows", "changes");
     }
 

@@ -87,6 +87,6 @@ public final class Credentials {
             throw new IllegalArgumentException(
                     "a token is sent only to https:// URLs, not to " + String.join(",", urls));
         }
-        return urls.stream().map(URI::create).toList();
+        return urls.stream().map(NodeUrl::parse).toList();
     }
 }
