@@ -41,6 +41,13 @@ Three real nodes on three cores of a very busy machine, one run each, so only th
 
 The first row is spilling alone, and the other two are the totals alone, with `Footprint` visiting less often.
 
+`IngestBenchmark` on 400,000 plugs, alternately before and after, judged a reading in 18.8, 16.5 and 17.1 ns against 17.8, 16.6 and 17.0, and closed one in 30.9, 29.8 and 29.7 against 30.3, 30.5 and 30.8.
+
+The seeds never fill a heap, so 100 were run with every reading made to spill. Seed 75 saved a reading past its lateness in a second that was not short, probably one that only waited for its spills.
+Once the leader logged its closes, that seed and 39 others passed.
+
+**What stays.** A small replica that catches up from the log, and not from a snapshot, replays entries that were written for a larger room. It can pass its budget until its warning has had them spill.
+
 **Cost.** Spilled readings pass through the log twice, and a jump of the clock closes them over several entries. With no heap free, that can be as slow as 128 kB a second for each partition.
 One second may still take only a quarter of the room. The room counts what is held, so it can shrink after a spill on a node that is nearly full. An entry is four bytes longer.
 

@@ -310,7 +310,8 @@ class SmallHeapTest {
     void aPartitionWhoseOpenSecondsOutweighTheNewcomersHeapSpillsToMoveThere() {
         restartAllWithHeap(1L << 30);
         createMeters("partitions: 1");
-        for (int second = 0; second < 12; second++) {
+        // Long enough for the log to be cut, so that it must move as a snapshot.
+        for (int second = 0; second < 30; second++) {
             advanceTo(Math.max(0, second - 9));
             assertThat(send(second, 40_000, row -> row % 997)).isEqualTo(40_000);
             live.run(1);
