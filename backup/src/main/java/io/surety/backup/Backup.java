@@ -6,7 +6,6 @@ import io.surety.platform.Clock;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
-import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -45,9 +44,7 @@ public final class Backup {
     /** Completes once the backup is durable. A refusal leaves the directory empty. Safe on any thread. */
     public CompletableFuture<BackupIndex> take() {
         return Async.call(loop, () -> {
-            if (directory.list("").stream().anyMatch(name -> !name.equals("lost+found"))) {
-                throw new SuretyException(ErrorCode.CONFLICT, "a backup needs a directory that is new or empty");
-            }
+            BackupIndex.requireEmpty(directory);
             return begin(clock.monotonicMs() + Errand.PATIENCE_MS);
         });
     }
@@ -60,8 +57,7 @@ public final class Backup {
                 loop,
                 Async.then(loop, copied, index -> release(id).thenApply(_ -> index)),
                 failure -> Async.then(loop, release(id), _ -> {
-                    List.of(BackupIndex.GROUPS, BackupIndex.FEEDS, BackupIndex.KEPT)
-                            .forEach(directory::delete);
+                    BackupIndex.clear(directory);
                     if (cut.isCompletedExceptionally()
                             && failure.code().retryable()
                             && clock.monotonicMs() < deadlineMs) {

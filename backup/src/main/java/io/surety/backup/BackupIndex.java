@@ -121,9 +121,24 @@ public record BackupIndex(long clusterId, long atMs, SortedMap<Long, Long> whole
 
     /** So that no index or request can name a file outside its directory. */
     static void requireSafe(String path) {
-        if (!PATH.matcher(path).matches()) {
+        if (!isSafe(path)) {
             throw new IllegalArgumentException("no file of a backup has such a path");
         }
+    }
+
+    static boolean isSafe(String path) {
+        return PATH.matcher(path).matches();
+    }
+
+    static void requireEmpty(Disk directory) {
+        if (directory.list("").stream().anyMatch(name -> !name.equals("lost+found"))) {
+            throw new SuretyException(ErrorCode.CONFLICT, "a backup needs a directory that is new or empty");
+        }
+    }
+
+    /** Deletes a backup that has no index yet. */
+    static void clear(Disk directory) {
+        List.of(GROUPS, FEEDS, KEPT).forEach(directory::delete);
     }
 
     static SuretyException damaged(String how) {

@@ -7,6 +7,7 @@ import io.surety.protocol.SuretyException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Whether a cluster can spare a node. One node's view lags another's death, so each is asked about itself. */
 final class Wholeness {
@@ -16,6 +17,11 @@ final class Wholeness {
 
     /** Returns one node's status, once a single round of all the nodes has found nothing wrong. */
     static ClusterStatus await(ClusterApi api, Progress progress) throws InterruptedException {
+        return await(api, progress::show);
+    }
+
+    /** The same, for a listener that hears of every round. */
+    static ClusterStatus await(ClusterApi api, Consumer<String> waiting) throws InterruptedException {
         while (true) {
             String problem;
             try {
@@ -31,7 +37,7 @@ final class Wholeness {
                 }
                 problem = e.detail();
             }
-            progress.show("Waiting: " + problem);
+            waiting.accept("Waiting: " + problem);
             Thread.sleep(POLL);
         }
     }

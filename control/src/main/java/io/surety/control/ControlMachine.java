@@ -1,6 +1,7 @@
 package io.surety.control;
 
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.consensus.store.CopiedLog;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.TaskEntry;
@@ -106,6 +107,32 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(RECORD);
         Entry.CODEC.write(out, entry);
         return out.toBytes();
+    }
+
+    /** The state that a copied log ends in. */
+    public static ControlState stateAfter(ControlState founding, CopiedLog log) {
+        byte[] snapshot = log.state();
+        ControlState state = snapshot == null ? founding : founding.apply(UPDATE_CODEC.read(open(snapshot)));
+        for (byte[] command : log.commands()) {
+            ByteReader in = open(command);
+            if (in.getByte() == UPDATE) {
+                ControlState.Update update = UPDATE_CODEC.read(in);
+                state = update.follows(state) ? state.apply(update) : state;
+            }
+        }
+        return state;
+    }
+
+    /** The snapshot of a machine that has a state, but no result and no record. */
+    public static ControlSnapshot undecided(ControlState state) {
+        SortedMap<String, Long> through = new TreeMap<>();
+        startsOfFeeds(state.map()).forEach((feed, start) -> through.put(feed.toString(), start));
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
+        UPDATE_CODEC.write(out, state.since(-1));
+        through.values().forEach(out::putSigned);
+        History.CODEC.write(out, History.EMPTY);
+        through.values().forEach(_ -> out.putSigned(Long.MIN_VALUE));
+        return new ControlSnapshot(out.toBytes(), through);
     }
 
     History history() {

@@ -15,6 +15,7 @@ enum Targets {
     PEER_MESSAGES(20_000, PeerTarget::decoders),
     PEER_PORT(2_000, PeerTarget::node),
     FILES(2_000, FileTarget::create),
+    BACKUP_INDEX(20_000, BackupTarget::create),
     FILE_CONTENTS(20_000, ContentTarget::create),
     SESSIONS(10_000, SessionsTarget::create),
     SNAPSHOTS(2_000, SnapshotTarget::create);

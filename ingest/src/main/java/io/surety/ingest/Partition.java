@@ -143,11 +143,7 @@ public final class Partition {
         if (stopped) {
             throw unavailable("has stopped on this node");
         }
-        return new PartitionImage(
-                machine.state(),
-                closedThrough(),
-                machine.spills().needed(),
-                machine.allowances().netLoans().tailMap(closedThrough() + 1));
+        return PartitionImage.of(machine);
     }
 
     /** Answers another partition's {@link PartitionContext#borrow}. */

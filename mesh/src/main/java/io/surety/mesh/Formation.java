@@ -1,6 +1,7 @@
 package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
+import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -96,6 +97,17 @@ public final class Formation {
         // Nodes that were given one list of seeds start at different places in it.
         nextSeed = seeds.indexOf(messenger.self().peer());
         askAround();
+    }
+
+    /** What a directory that no node runs on says of its cluster; null if nothing. */
+    public static @Nullable Identity storedOn(Disk disk) {
+        CheckedFile.Versioned stored = CheckedFile.read(disk, FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+        if (stored == null) {
+            return null;
+        }
+        ByteReader in = new ByteReader(stored.content());
+        var _ = in.getString();
+        return CODEC.read(in);
     }
 
     /** Safe on any loop. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.Applied;
 import io.surety.api.FileSizes;
 import io.surety.api.Gateway;
+import io.surety.api.KeptBatches;
 import io.surety.api.ResultQuery;
+import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
@@ -14,6 +16,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import io.surety.storage.SegmentLimits;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -70,6 +73,7 @@ final class BackedUpFleet {
     private Set<Sent> promised = Set.of();
     private StreamRoute route;
     private long first;
+    private long stoppedAt;
 
     BackedUpFleet(long seed, int nodes) {
         cluster = new SimulatedCluster(seed, nodes, new FileSizes(1 << 20, 100_000, new SegmentLimits(1_000, 8, 0)));
@@ -96,8 +100,8 @@ final class BackedUpFleet {
     }
 
     /** Replays a second after another as fast as it can, for as long as it is sending. */
-    void startReplay() {
-        simulation.await(startApplying(", clock: manual"));
+    void startReplay(String moreOfStream) {
+        simulation.await(startApplying(", clock: manual" + moreOfStream));
         first = 1_000_001;
         simulation.await(cluster.gateway(0).advanceClock("readings", (first - 1) * 1000));
         route = simulation.await(cluster.gateway(0).route("readings"));
@@ -124,6 +128,30 @@ final class BackedUpFleet {
     void moveTo(SimulatedCluster restored) {
         cluster = restored;
         acknowledged.retainAll(promised);
+    }
+
+    /** Stops sending, and kills every node. */
+    void stop() {
+        sending = false;
+        stoppedAt = now();
+        IntStream.range(0, cluster.size())
+                .mapToObj(cluster::machine)
+                .filter(SimulatedMachine::isUp)
+                .forEach(SimulatedMachine::kill);
+    }
+
+    long stoppedAt() {
+        return stoppedAt;
+    }
+
+    List<KeptBatches.Batch> kept() {
+        KeptBatches kept = cluster.gateway(0).kept();
+        long newestMs = simulation.await(kept.newestMs());
+        List<KeptBatches.Batch> all = new ArrayList<>(simulation.await(kept.read(0, newestMs)));
+        while (all.getLast().keptAtMs() < newestMs) {
+            all.addAll(simulation.await(kept.read(all.getLast().keptAtMs(), newestMs)));
+        }
+        return all;
     }
 
     long first() {

@@ -2,11 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,11 +49,7 @@ class BackupFaultsTest {
         fleet.promise();
         operator.backUp(old);
         fleet.run(random.nextInt(3));
-        fleet.sending = false;
-        IntStream.range(0, old.size())
-                .mapToObj(old::machine)
-                .filter(SimulatedMachine::isUp)
-                .forEach(SimulatedMachine::kill);
+        fleet.stop();
 
         SimulatedCluster restored = operator.emptyNodes(random.nextInt(3, 6));
         operator.at(
@@ -81,29 +75,16 @@ class BackupFaultsTest {
         Simulation simulation = fleet.simulation;
         fleet.homes = List.of();
         fleet.start(", partitions: 2, max_rate: 20, ahead: 5m");
-        SimulatedCluster old = fleet.cluster;
         int borrower = 1;
         long first = fleet.now() + 20;
         long last = first + 19;
-        fleet.contact = old.indexOf(old.status(0)
-                .streams()
-                .getFirst()
-                .partitions()
-                .get(borrower)
-                .replicas()
-                .getFirst());
-        BackupMachine operator = new BackupMachine(simulation);
-        // The node that takes the cut must find another way to the borrower's leader.
-        operator.firstNode = 1;
-        simulation
-                .network()
-                .cut(old.machine(1).address(), old.machine(fleet.contact).address());
+        BackupMachine operator = withASlowCut(fleet);
         LongStream.rangeClosed(first, last)
                 .forEach(slide -> simulation.schedule(30 * (slide - first), () -> {
                     var _ = fleet.send(slide, fleet.homesOf(borrower, 18));
                 }));
-        operator.backUp(old);
-        IntStream.range(0, old.size()).forEach(node -> old.machine(node).kill());
+        operator.backUp(fleet.cluster);
+        fleet.stop();
         fleet.moveTo(operator.restore(3));
         fleet.contact = 0;
         for (long slide = first; slide <= last; slide++) {
@@ -114,6 +95,62 @@ class BackupFaultsTest {
         assertThat(fleet.results("each", first, last))
                 .allMatch(result -> result.get("rows").size() <= 20);
         assertThat(operator.notices).anyMatch(notice -> notice.contains("shared out its max_rate"));
+    }
+
+    @Test
+    void aReplayDuringTheCutLeavesNoPartitionBehindTheClock() {
+        BackedUpFleet fleet = new BackedUpFleet(1, 6);
+        fleet.startReplay(", partitions: 2");
+        fleet.run(1);
+        BackupMachine operator = withASlowCut(fleet);
+        operator.backUp(fleet.cluster);
+        fleet.stop();
+        fleet.moveTo(operator.restore(4));
+        long clock = fleet.cluster.status(0).streams().getFirst().now().longValueExact();
+        fleet.replayFrom(clock + 1);
+        fleet.run(2);
+
+        assertThat(fleet.results("each", fleet.first(), clock + 10))
+                .allMatch(result -> result.get("rows").size() == BackedUpFleet.HOMES);
+    }
+
+    @Test
+    void termsThatChangeDuringTheCutHaveItTakenAgain() {
+        BackedUpFleet fleet = new BackedUpFleet(1, 6);
+        fleet.start(", partitions: 2, max_rate: 100");
+        BackupMachine operator = withASlowCut(fleet);
+        fleet.simulation.schedule(100, () -> {
+            var _ = fleet.startApplying(", partitions: 2, max_rate: 200");
+        });
+        operator.backUp(fleet.cluster);
+        fleet.stop();
+
+        assertThat(fleet.simulation
+                        .await(operator.restore(3).gateway(0).manifest())
+                        .streams()
+                        .getFirst()
+                        .maxRate())
+                .isEqualTo(200);
+    }
+
+    /** The node that takes the cut must find another way to the second partition's leader, to which the fleet sends. */
+    private static BackupMachine withASlowCut(BackedUpFleet fleet) {
+        SimulatedCluster cluster = fleet.cluster;
+        fleet.contact = cluster.indexOf(cluster.status(0)
+                .streams()
+                .getFirst()
+                .partitions()
+                .get(1)
+                .replicas()
+                .getFirst());
+        BackupMachine operator = new BackupMachine(fleet.simulation);
+        operator.firstNode = 1;
+        fleet.simulation
+                .network()
+                .cut(
+                        cluster.machine(1).address(),
+                        cluster.machine(fleet.contact).address());
+        return operator;
     }
 
     private static void restart(SimulatedCluster cluster, int node, boolean empty) {

@@ -4,7 +4,9 @@ import io.surety.backup.Backup;
 import io.surety.backup.BackupIndex;
 import io.surety.backup.CopyProgress;
 import io.surety.backup.Restore;
+import io.surety.backup.Salvage;
 import io.surety.backup.StepCaller;
+import io.surety.cluster.kept.KeptPages;
 import io.surety.mesh.Async;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.SimulatedMachine;
@@ -34,6 +36,12 @@ final class BackupMachine {
     Predicate<String> damage = _ -> false;
 
     private final Simulation simulation;
+    private final CopyProgress progress = new CopyProgress() {
+        @Override
+        public void notice(String text) {
+            notices.add(text);
+        }
+    };
     private Platform platform;
 
     BackupMachine(Simulation simulation) {
@@ -43,12 +51,6 @@ final class BackupMachine {
     }
 
     CompletableFuture<BackupIndex> startBackup(SimulatedCluster cluster) {
-        CopyProgress progress = new CopyProgress() {
-            @Override
-            public void notice(String text) {
-                notices.add(text);
-            }
-        };
         return new Backup(
                         platform.workerLoop(0),
                         platform.clock(),
@@ -66,6 +68,12 @@ final class BackupMachine {
         beforeStep = _ -> {};
         stepDelayMs = 1;
         return index;
+    }
+
+    void salvage(List<Salvage.Copy> copies) {
+        simulation.await(
+                new Salvage(platform.workerLoop(0), platform.disk(), KeptPages::replay, progress).from(copies));
+        reboot();
     }
 
     void reboot() {
@@ -95,7 +103,7 @@ final class BackupMachine {
                                         platform.random(),
                                         this::read,
                                         false,
-                                        new CopyProgress() {})
+                                        progress)
                                 .onto(callers(cluster))),
                 PATIENCE_MS);
     }

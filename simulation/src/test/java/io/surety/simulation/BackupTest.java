@@ -8,14 +8,12 @@ import io.surety.api.KeptBatches;
 import io.surety.api.ResultsGoneException;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a cluster that is formed by the restore command has of the one that the backup command copied. */
@@ -83,7 +81,7 @@ class BackupTest {
         BackupMachine second = new BackupMachine(simulation);
         fleet.promise();
         second.backUp(fleet.cluster);
-        stop();
+        fleet.stop();
         fleet.moveTo(second.restore(5));
 
         assertThat(before).anyMatch(result -> result.get("quality").has("gap"));
@@ -118,7 +116,7 @@ class BackupTest {
 
     @Test
     void aReplayGoesOnFromTheRestoredClockWithNothingMissing() {
-        fleet.startReplay();
+        fleet.startReplay("");
         fleet.run(2);
         backUp();
         fleet.run(1);
@@ -159,7 +157,7 @@ class BackupTest {
             simulation.await(kept.keep(new KeptBatches.Space(KeptBatches.Shelf.READINGS, 1 << 24), content));
             simulation.runFor(100);
         }
-        List<KeptBatches.Batch> before = readAll(kept);
+        List<KeptBatches.Batch> before = fleet.kept();
         operator.stepDelayMs = 200;
         operator.at(
                 "cut",
@@ -170,9 +168,7 @@ class BackupTest {
         backUp();
         restore(3);
 
-        assertThat(readAll(fleet.cluster.gateway(0).kept()))
-                .usingRecursiveComparison()
-                .isEqualTo(before.subList(3, 10));
+        assertThat(fleet.kept()).usingRecursiveComparison().isEqualTo(before.subList(3, 10));
     }
 
     @Test
@@ -236,7 +232,7 @@ class BackupTest {
             assertThatThrownBy(() -> operator.restoreOnto(nodes)).hasMessageContaining("the backup is damaged");
         }
         operator.damage = _ -> false;
-        stop();
+        fleet.stop();
         operator.restoreOnto(nodes);
         nodes.awaitServing();
         fleet.moveTo(nodes);
@@ -285,7 +281,6 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail("a partition refuses rows that are not its own")
     void aWriterWhoseRouteIsFromAHistoryThatWasGivenUpLosesNothing() {
         fleet.start(", partitions: 4");
         fleet.routeAsIfThereWere(6);
@@ -297,14 +292,8 @@ class BackupTest {
         operator.backUp(fleet.cluster);
     }
 
-    private void stop() {
-        fleet.sending = false;
-        IntStream.range(0, fleet.cluster.size())
-                .forEach(node -> fleet.cluster.machine(node).kill());
-    }
-
     private void restore(int nodes) {
-        stop();
+        fleet.stop();
         fleet.moveTo(operator.restore(nodes));
     }
 
@@ -322,14 +311,5 @@ class BackupTest {
                 .flatMap(node -> fleet.cluster.machine(node).disk().paths().stream())
                 .filter(path -> path.startsWith("captures/"))
                 .toList();
-    }
-
-    private List<KeptBatches.Batch> readAll(KeptBatches kept) {
-        long newestMs = simulation.await(kept.newestMs());
-        List<KeptBatches.Batch> all = new ArrayList<>(simulation.await(kept.read(0, newestMs)));
-        while (all.getLast().keptAtMs() < newestMs) {
-            all.addAll(simulation.await(kept.read(all.getLast().keptAtMs(), newestMs)));
-        }
-        return all;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
 import io.surety.api.ResultQuery;
+import io.surety.backup.BackupIndex;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -117,8 +118,13 @@ class SpillTest {
         IntStream.range(0, SLICES).forEach(this::sendSlice);
         BackupMachine operator = new BackupMachine(simulation);
         operator.at("cut", 1, () -> operator.stepDelayMs = 14_000);
+        CompletableFuture<BackupIndex> backup = operator.startBackup(cluster);
+        for (int second = 0; second < 40; second++) {
+            simulation.runFor(1_000);
+            send(simulation.nowMs() / 1000, 0, METERS);
+        }
 
-        assertThat(operator.backUp(cluster).items())
+        assertThat(simulation.await(backup, 400_000).items())
                 .anyMatch(item -> item.path().contains("/spills/"));
         assertEverySecondIsWhole(operator.restore(3));
     }

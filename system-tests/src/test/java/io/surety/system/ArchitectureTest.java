@@ -53,7 +53,7 @@ class ArchitectureTest {
             entry("mesh", "protocol platform storage consensus query api"),
             entry("dataflow", "protocol platform storage consensus mesh"),
             entry("control", "protocol platform storage consensus ingest query operators api mesh dataflow"),
-            entry("backup", "protocol platform storage consensus query api mesh dataflow control"),
+            entry("backup", "protocol platform storage consensus ingest query api mesh dataflow control"),
             entry(
                     "cluster",
                     "protocol platform storage consensus ingest query operators api mesh dataflow control backup"),

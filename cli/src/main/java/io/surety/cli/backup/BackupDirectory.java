@@ -5,15 +5,15 @@ import io.surety.backup.Backup;
 import io.surety.backup.BackupIndex;
 import io.surety.backup.CopyProgress;
 import io.surety.backup.Restore;
+import io.surety.backup.Salvage;
 import io.surety.backup.StepCaller;
 import io.surety.client.ClusterApi;
+import io.surety.cluster.kept.KeptPages;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.platform.host.HostCommand;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.surety.platform.host.ReadOnlyDisk;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -37,6 +37,17 @@ public record BackupDirectory(Path path) implements BackupIndex.Source {
                     callers(cluster),
                     new Printer("Copied"));
             System.out.println("Wrote " + describe(host.await(backup.take())) + ".");
+        }
+    }
+
+    /** Makes the backup from copies of data directories, which stay as they are. */
+    public void salvage(List<Path> directories) throws InterruptedException {
+        List<Salvage.Copy> copies = directories.stream()
+                .map(copy -> new Salvage.Copy(copy.toString(), new ReadOnlyDisk(copy)))
+                .toList();
+        try (HostCommand host = new HostCommand()) {
+            Salvage salvage = new Salvage(host.loop(), host.open(path), KeptPages::replay, new Printer("Copied"));
+            System.out.println("Wrote " + describe(host.await(salvage.from(copies))) + ".");
         }
     }
 
@@ -77,13 +88,7 @@ public record BackupDirectory(Path path) implements BackupIndex.Source {
         if (!Files.isDirectory(path)) {
             throw new IllegalArgumentException("there is no directory " + path);
         }
-        try {
-            return Files.readAllBytes(path.resolve(file));
-        } catch (NoSuchFileException _) {
-            return null;
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read " + path.resolve(file) + ": " + e, e);
-        }
+        return new ReadOnlyDisk(path).read(file);
     }
 
     private String describe(BackupIndex index) {

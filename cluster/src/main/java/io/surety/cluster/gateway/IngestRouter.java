@@ -82,7 +82,7 @@ final class IngestRouter {
                         ownsAllOpenSlides(stream, partition, stamp.sent().clockMs()))
                 .orElse(null);
         CompletableFuture<Receipt> receipt = addressed != null
-                ? delivery.send(addressed, batch, stamp)
+                ? delivery.sendAsAddressed(addressed, batch, stamp)
                 : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), stamp));
         return receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)))
                 .thenCompose(settled -> delivery.confirmFuture(settled.verdicts(), batch)
@@ -194,6 +194,17 @@ final class IngestRouter {
 
         private long arrivalMs() {
             return requireTimeAt(stream, latestArrival).clockMs();
+        }
+
+        /** A partition calls the rows of others invalid, so only then need the batch be read. */
+        CompletableFuture<Receipt> sendAsAddressed(PartitionEntry partition, byte[] batch, Stamp stamp) {
+            return send(partition, batch, stamp)
+                    .thenCompose(receipt -> receipt.verdicts().count(Verdict.INVALID) == 0
+                            ? CompletableFuture.completedFuture(receipt)
+                            : Async.call(
+                                    loop,
+                                    () -> CompletableFuture.completedFuture(
+                                            Misrouted.handBack(receipt, partition.keys(), decode(batch)))));
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {

@@ -42,8 +42,8 @@ public final class KeptHost extends SideHost {
     /** Called on the main loop. */
     public KeptHost(NodeServices services, SideGroup entry, boolean brandNew) {
         super(services, entry);
-        this.machine =
-                new KeptMachine(loop, new PageFiles(links.platform().disk(), loop), services.pace(), this::askPeers);
+        this.machine = new KeptMachine(
+                loop, new PageFiles(links.platform().disk(), loop), services.pace()::restAfterCopying, this::askPeers);
         this.group = open(machine, brandNew);
         links.rpc().serve(KeptCalls.PAGE, page -> Async.call(loop, () -> machine.supply(page)));
         Leaders.Office office = links.leaders().open(entry.name(), group, loop);

@@ -3,7 +3,6 @@ package io.surety.cluster.kept;
 import io.surety.api.KeptBatches.Batch;
 import io.surety.api.KeptBatches.Space;
 import io.surety.consensus.ReplicatedMachine;
-import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.bytes.ByteReader;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 
 /** The kept batches as replicated state. A snapshot only names the full pages, which replicas copy from each other. */
 final class KeptMachine implements ReplicatedMachine<Boolean> {
@@ -29,7 +29,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
 
     private final Loop loop;
     private final PageFiles files;
-    private final BackgroundPace pace;
+    private final LongUnaryOperator restMsAfterBytes;
     private final Function<Long, CompletableFuture<List<Batch>>> askPeers;
     private List<PagedSpace> spaces;
     private long newestMs;
@@ -37,10 +37,13 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
     private boolean deleted;
 
     KeptMachine(
-            Loop loop, PageFiles files, BackgroundPace pace, Function<Long, CompletableFuture<List<Batch>>> askPeers) {
+            Loop loop,
+            PageFiles files,
+            LongUnaryOperator restMsAfterBytes,
+            Function<Long, CompletableFuture<List<Batch>>> askPeers) {
         this.loop = loop;
         this.files = files;
-        this.pace = pace;
+        this.restMsAfterBytes = restMsAfterBytes;
         this.askPeers = askPeers;
         spaces = List.of(new PagedSpace(files), new PagedSpace(files), new PagedSpace(files));
     }
@@ -165,7 +168,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
-        KeptMachine offered = new KeptMachine(loop, files, pace, askPeers);
+        KeptMachine offered = new KeptMachine(loop, files, restMsAfterBytes, askPeers);
         offered.adopt(snapshot);
         NavigableSet<Long> missing = pagesOf(offered.spaces);
         missing.removeAll(files.names());
@@ -183,7 +186,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
         Async.when(
                 loop,
                 Async.then(loop, load(page), _ -> files.forced()),
-                _ -> loop.schedule(pace.restAfterCopying(PagedSpace.PAGE_BYTES), () -> copy(missing, ready)),
+                _ -> loop.schedule(restMsAfterBytes.applyAsLong(PagedSpace.PAGE_BYTES), () -> copy(missing, ready)),
                 _ -> ready.complete(false));
     }
 

@@ -77,7 +77,7 @@ final class PageFiles {
         }
     }
 
-    private static String pathOf(long name) {
+    static String pathOf(long name) {
         return DIRECTORY + "/" + name;
     }
 }

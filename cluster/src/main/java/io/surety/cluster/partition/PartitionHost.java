@@ -22,7 +22,6 @@ import io.surety.dataflow.load.Weight;
 import io.surety.dataflow.load.Work;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
-import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Traffic;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
@@ -85,17 +84,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
         this.arrival = new Arrival(links, services.partitionHeap(), loop, groupName, entry);
-        PartitionSpec spec = new PartitionSpec(
-                stream.firstSchema(),
-                index,
-                entry.keys(),
-                stream.originOf(entry),
-                stream.origin(),
-                entry.parent() != null);
         this.partition = new Partition(
                 links.platform(),
                 loop,
-                spec,
+                stream.specOf(entry),
                 context,
                 blocks::log,
                 spills,

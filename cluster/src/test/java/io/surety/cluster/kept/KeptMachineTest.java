@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.KeptBatches.Shelf;
 import io.surety.api.KeptBatches.Space;
-import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
@@ -22,10 +21,7 @@ class KeptMachineTest {
         Platform platform = machine.boot();
         loop = platform.mainLoop();
         return new KeptMachine(
-                loop,
-                new PageFiles(platform.disk(), loop),
-                new BackgroundPace(platform.clock(), 1),
-                _ -> Async.unavailable("there is no other copy"));
+                loop, new PageFiles(platform.disk(), loop), _ -> 0, _ -> Async.unavailable("there is no other copy"));
     }
 
     /** The log that a snapshot covers may be deleted at once, and the snapshot only names its pages. */

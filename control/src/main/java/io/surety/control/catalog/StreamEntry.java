@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Terms;
 import io.surety.ingest.Timetable;
 import io.surety.ingest.Timing;
@@ -179,6 +180,16 @@ public record StreamEntry(
         return partitions.stream()
                 .filter(child -> child.parent() != null && child.parent().number() == number)
                 .toList();
+    }
+
+    public PartitionSpec specOf(PartitionEntry partition) {
+        return new PartitionSpec(
+                firstSchema(),
+                partition.number(),
+                partition.keys(),
+                originOf(partition),
+                origin(),
+                partition.parent() != null);
     }
 
     /** The slide that a partition's blocks start after. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,16 +79,21 @@ final class HostDisk implements Disk {
     @Override
     public List<String> list(String directory) {
         Path folder = resolve(directory);
-        return Io.get("list", folder, () -> {
-            try (Stream<Path> entries = Files.list(folder)) {
-                return entries.filter(entry -> !entry.equals(scratch) && !entry.endsWith(DirectoryLock.FILE_NAME))
-                        .map(entry -> entry.getFileName().toString())
-                        .sorted()
-                        .toList();
-            } catch (NoSuchFileException absent) {
-                return List.of();
-            }
-        });
+        return Io.get(
+                "list",
+                folder,
+                () -> namesIn(folder, entry -> !entry.equals(scratch) && !entry.endsWith(DirectoryLock.FILE_NAME)));
+    }
+
+    static List<String> namesIn(Path folder, Predicate<Path> shown) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.filter(shown)
+                    .map(entry -> entry.getFileName().toString())
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException absent) {
+            return List.of();
+        }
     }
 
     @Override

@@ -1,0 +1,68 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Fits a control state to partitions that were copied at other times than it. Nothing that was computed from them can stay. */
+public final class FreshStart {
+    /**
+     * What a stream's partitions have.
+     *
+     * @param floor all have their blocks from this slide on
+     * @param wholeThrough and every reading up to this one
+     * @param oldestMs the least of their clocks, and {@code newestMs} the greatest
+     * @param closed the newest slide that any has closed
+     */
+    public record Found(long floor, long wholeThrough, long oldestMs, long newestMs, long closed) {
+        public Found with(Found other) {
+            return new Found(
+                    Math.max(floor, other.floor),
+                    Math.min(wholeThrough, other.wholeThrough),
+                    Math.min(oldestMs, other.oldestMs),
+                    Math.max(newestMs, other.newestMs),
+                    Math.max(closed, other.closed));
+        }
+    }
+
+    private FreshStart() {}
+
+    /**
+     * Calls off the splits that are being prepared, and adds every task anew, as if at a time.
+     *
+     * @param found by the id of each started stream
+     */
+    public static ControlState of(ControlState saved, Map<Long, Found> found, long atMs) {
+        Draft draft = new Draft(saved, atMs);
+        List<Backups.Gap> gaps = new ArrayList<>(saved.map().backups().gaps());
+        draft.put(Backups.NONE);
+        saved.map().tasks().forEach(task -> CatalogEdits.deleteTask(draft, task, "it is to begin afresh"));
+        for (StreamEntry stream : draft.map().startedStreams()) {
+            Found left = Objects.requireNonNull(found.get(stream.id()));
+            draft.put(stream.withLayout(
+                    stream.partitions().stream()
+                            .filter(partition -> !partition.pending())
+                            .toList(),
+                    List.of()));
+            draft.advanceMark(FeedId.blocks(stream.id(), 0), left.floor, Long.MIN_VALUE);
+            if (!stream.definition().wallClock()) {
+                long clockMs = Math.max(left.newestMs, draft.clockMs(stream));
+                long closed = Math.max(left.closed, draft.dueThrough(stream));
+                // How far loads had come is forgotten, since some partitions may lack their rows.
+                draft.setClock(stream.id(), new ManualClock(clockMs, closed, List.of()));
+                if (left.wholeThrough < closed || left.oldestMs < clockMs) {
+                    gaps.add(new Backups.Gap(
+                            stream.id(), left.wholeThrough, StreamSchema.slideOf(clockMs), new TreeMap<>()));
+                }
+            }
+        }
+        draft.put(new Backups(List.of(), List.copyOf(gaps)));
+        CatalogEdits.apply(draft, new Manifest(List.of(), saved.map().manifest().tasks()));
+        return draft.state();
+    }
+}

@@ -1,0 +1,23 @@
+# Restoring from copies of different ages
+
+## The problem
+
+Directories that were copied in turn, or while their nodes ran, do not agree. Started as they were, they hung or served windows that lacked readings with no sign of it. Nodes now refuse such a mixture,
+so its owner needs another way to get at the readings.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Keep counts, rows and results, and cut them back to the oldest partition | It would keep a day's window. But floors trail need by only 60 slides, so with copies minutes apart the newer partitions have dropped the start of that window. It needed a second way for that case, and a test of which one applies. |
+| Read out the readings, and load them into an empty cluster | Simple to trust, but it loses kept messages, and takes as long as a backfill. |
+| Take each group whole from the copy with its furthest log, and add every task anew | Chosen. A task that is added to a stream with history is a path that exists. It is what the manual used to have operators do by hand, now with a gap in the labels. |
+
+Holes in a partition's blocks are not filled from other copies. A copy may be of a history that was given up, whose key ids mean other keys. They become empty slides inside the gap.
+Raising the floor past them was the first idea, but a directory whose feeds were copied before its log has its hole at the newest end, and would lose everything.
+
+The result is an ordinary backup, so there is one restore.
+
+## What it costs
+
+Retained results and the record are lost, and a task whose window is longer than the stored readings warms up. Copies from both sides of a split are refused, since no fence can be made up afterwards.
