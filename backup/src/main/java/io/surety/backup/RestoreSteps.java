@@ -36,9 +36,9 @@ final class RestoreSteps {
                             in.getString(), in.getString(), in.getString(), in.getString(), in.getString()))
             .list();
 
-    /** Drops what any other restore has left. */
     static final Step<Long, Boolean> BEGIN = new Step<>("begin", Codec.LONG, Codec.BOOLEAN);
 
+    /** Also drops what any other restore has left. Once every node has begun, that one cannot have formed a cluster. */
     static final Step<Long, Offer> OFFER = new Step<>("offer", Codec.LONG, Codec.json(Offer.class));
 
     static final Step<Chunk, Boolean> WRITE = new Step<>(

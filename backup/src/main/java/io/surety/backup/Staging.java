@@ -46,16 +46,30 @@ public final class Staging {
         server.serve(RestoreSteps.FORM, platform.mainLoop(), this::form);
     }
 
-    /** Called on the main loop at every start, once the node knows its cluster and before it opens any log or feed. */
-    public void adopt(long clusterId) {
-        formedAs = clusterId;
-        if (!disk.list(DIRECTORY).isEmpty()) {
-            // The logs go last, since they vouch for the rest.
-            for (String name : List.of(BackupIndex.FEEDS, BackupIndex.KEPT, LOGS)) {
-                disk.move(folderOf(clusterId) + "/" + name, name);
+    /** Runs a task once, on the main loop, when the node knows its cluster and any files for that one are in place. */
+    public void whenFormed(Runnable task) {
+        formation.onChange(identity -> {
+            if (formedAs != 0) {
+                return;
             }
-            disk.delete(DIRECTORY);
+            formedAs = identity.clusterId();
+            if (disk.list(DIRECTORY).isEmpty()) {
+                task.run();
+            } else {
+                // A crash must not leave data in a directory that belongs to no cluster.
+                platform.mainLoop().when(formation.update(identity), _ -> {
+                    adopt();
+                    task.run();
+                });
+            }
+        });
+    }
+
+    private void adopt() {
+        for (String name : List.of(BackupIndex.FEEDS, BackupIndex.KEPT, LOGS)) {
+            disk.move(folderOf(formedAs) + "/" + name, name);
         }
+        disk.delete(DIRECTORY);
     }
 
     private CompletableFuture<Void> begin(long clusterId) {
@@ -63,15 +77,15 @@ public final class Staging {
         if (Stream.of(BackupIndex.FEEDS, BackupIndex.KEPT, LOGS).anyMatch(disk.list("")::contains)) {
             throw conflict("has data in its directory; start it on an empty one");
         }
-        disk.list(DIRECTORY).stream()
-                .map(name -> DIRECTORY + "/" + name)
-                .filter(folder -> !folder.equals(folderOf(clusterId)))
-                .forEach(disk::delete);
         return disk.replace(folderOf(clusterId) + "/" + BEGUN, new byte[0]);
     }
 
     private CompletableFuture<RestoreSteps.Offer> offer(long clusterId) {
         var _ = begunFolder(clusterId);
+        disk.list(DIRECTORY).stream()
+                .map(name -> DIRECTORY + "/" + name)
+                .filter(folder -> !folder.equals(folderOf(clusterId)))
+                .forEach(disk::delete);
         return CompletableFuture.completedFuture(new RestoreSteps.Offer(
                 self,
                 new NodeSize(platform.heapBytes(), platform.cpu().cores()),

@@ -65,7 +65,7 @@ public final class Node implements Gateway {
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
     public static Gateway start(Platform platform, NodeSettings settings) {
         Node node = new Node(platform, settings);
-        node.formation.onChange(_ -> node.becomeMember());
+        node.staging.whenFormed(node::becomeMember);
         node.loop.execute(node.formation::start);
         return node;
     }
@@ -187,11 +187,8 @@ public final class Node implements Gateway {
     }
 
     private void becomeMember() {
-        if (member == null) {
-            staging.adopt(formation.identity().clusterId());
-            member = new Member(platform, messenger, formation, settings, refusals);
-            CaptureFiles.serve(member.links(), member.control());
-        }
+        member = new Member(platform, messenger, formation, settings, refusals);
+        CaptureFiles.serve(member.links(), member.control());
     }
 
     private Member member() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.platform.sim.Simulation;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,33 @@ class BackupFaultsTest {
                         .getFirst()
                         .maxRate())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aFounderThatLosesPowerBeforeItHasStoredTheClusterIsStillEmpty() {
+        BackedUpFleet fleet = new BackedUpFleet(1, 3);
+        fleet.start(", partitions: 1");
+        BackupMachine operator = new BackupMachine(fleet.simulation);
+        fleet.promise();
+        operator.backUp(fleet.cluster);
+        fleet.stop();
+        SimulatedCluster nodes = operator.emptyNodes(3);
+        operator.at("form", 1, () -> {
+            operator.reboot();
+            IntStream.range(0, 3).forEach(node -> nodes.machine(node).disk().hangForces(60_000));
+        });
+        var _ = operator.startRestoring(nodes);
+        fleet.run(3);
+        for (int node = 0; node < 3; node++) {
+            nodes.machine(node).powerLoss();
+            nodes.machine(node).disk().heal();
+        }
+        IntStream.range(0, 3).forEach(nodes::restart);
+
+        operator.restoreOnto(nodes);
+        nodes.awaitServing();
+        fleet.moveTo(nodes);
+        fleet.check(fleet.first(), fleet.stoppedAt());
     }
 
     /** The node that takes the cut must find another way to the second partition's leader, to which the fleet sends. */

@@ -94,18 +94,20 @@ final class BackupMachine {
     }
 
     void restoreOnto(SimulatedCluster cluster) {
-        simulation.await(
-                Async.call(
-                        platform.workerLoop(0),
-                        () -> new Restore(
-                                        platform.workerLoop(0),
-                                        platform.clock(),
-                                        platform.random(),
-                                        this::read,
-                                        false,
-                                        progress)
-                                .onto(callers(cluster))),
-                PATIENCE_MS);
+        simulation.await(startRestoring(cluster), PATIENCE_MS);
+    }
+
+    CompletableFuture<?> startRestoring(SimulatedCluster cluster) {
+        return Async.call(
+                platform.workerLoop(0),
+                () -> new Restore(
+                                platform.workerLoop(0),
+                                platform.clock(),
+                                platform.random(),
+                                this::read,
+                                false,
+                                progress)
+                        .onto(callers(cluster)));
     }
 
     /** Has something happen just before the nth step of a name. */

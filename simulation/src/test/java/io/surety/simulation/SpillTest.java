@@ -117,10 +117,10 @@ class SpillTest {
     void aBackupHasTheSpilledReadings() {
         IntStream.range(0, SLICES).forEach(this::sendSlice);
         BackupMachine operator = new BackupMachine(simulation);
-        operator.at("cut", 1, () -> operator.stepDelayMs = 14_000);
+        operator.at("cut", 1, () -> operator.machine.pause(12_000));
         CompletableFuture<BackupIndex> backup = operator.startBackup(cluster);
-        for (int second = 0; second < 40; second++) {
-            simulation.runFor(1_000);
+        for (int batch = 0; batch < 200; batch++) {
+            simulation.runFor(20);
             send(simulation.nowMs() / 1000, 0, METERS);
         }
 
