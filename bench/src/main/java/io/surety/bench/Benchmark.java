@@ -2,13 +2,19 @@ package io.surety.bench;
 
 import io.surety.bench.check.Findings;
 import io.surety.bench.cluster.LocalCluster;
+import io.surety.bench.cluster.StageMeter;
 import io.surety.client.ClusterApi;
 import io.surety.workload.Delivery;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One run of a scenario: fill, time, then check. */
 public final class Benchmark {
+    private interface Lap {
+        void end() throws IOException, InterruptedException;
+    }
+
     /** After going live, for the change of clock and of subscribers to pass. */
     private static final int SETTLE_SECONDS = 10;
     /** A trace under a manual clock ends this long before the present, so that the wall never holds it back. */
@@ -19,9 +25,13 @@ public final class Benchmark {
     private final Site site;
     private final Consumer<String> progress;
     private final int latenessSeconds;
+    /** The nodes whose stages are timed. */
+    private final List<Long> profiled;
+
     private final Report report = new Report();
 
-    private Benchmark(Settings settings, ClusterApi api, Site site, Consumer<String> progress) {
+    private Benchmark(Settings settings, ClusterApi api, Site site, boolean stages, Consumer<String> progress) {
+        profiled = stages ? site.localCluster().orElseThrow().pids() : List.of();
         this.settings = settings;
         this.api = api;
         this.site = site;
@@ -31,18 +41,32 @@ public final class Benchmark {
 
     public static Report run(Settings settings, Site site, Consumer<String> progress)
             throws IOException, InterruptedException {
-        if ((settings.faults() > 0 || settings.scenario() == Scenario.RESIZE)
-                && site.localCluster().isEmpty()) {
+        return run(settings, site, false, progress);
+    }
+
+    /** With {@code stages}, it also reports where the nodes' CPU goes. */
+    public static Report run(Settings settings, Site site, boolean stages, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        boolean nodesChange = settings.faults() > 0 || settings.scenario() == Scenario.RESIZE;
+        if (stages
+                && (nodesChange
+                        || settings.scenario() == Scenario.RAMP
+                        || site.localCluster().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "stages need nodes that the benchmark has started, and that all stay up");
+        }
+        if (nodesChange && site.localCluster().isEmpty()) {
             throw new IllegalArgumentException(
                     "faults and resize need a cluster that the benchmark has started itself");
         }
         return settings.scenario() == Scenario.RAMP
                 ? Ramp.run(settings, site, progress)
-                : new Benchmark(settings, site.api(), site, progress).run();
+                : new Benchmark(settings, site.api(), site, stages, progress).run();
     }
 
     private Report run() throws IOException, InterruptedException {
         describe();
+        StageMeter.prepare(profiled);
         boolean live = settings.scenario().live();
         long fillSeconds = settings.fillSeconds();
         long start = Session.nowSecond() - fillSeconds - (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
@@ -89,6 +113,7 @@ public final class Benchmark {
         session.awaitResults(from - latenessSeconds - 1);
         WallClock.sleepUntil(from);
         Faults faults = new Faults();
+        Lap stages = timeStages(session);
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
                 LocalCluster cluster = site.localCluster().orElseThrow();
@@ -117,6 +142,7 @@ public final class Benchmark {
             if (settings.scenario() != Scenario.RESIZE) {
                 stopwatch.addRates(report);
             }
+            stages.end();
             session.finish(lastEnd);
             stopwatch.addAcknowledgements(report);
             ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);
@@ -133,13 +159,29 @@ public final class Benchmark {
         session.subscribeAsSet();
         long lastEnd = from + settings.seconds();
         progress.accept("timing starts");
+        Lap stages = timeStages(session);
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             session.finish(lastEnd);
             stopwatch.addRates(report);
+            stages.end();
             stopwatch.addAcknowledgements(report);
         }
         new ResultFigures(session, from + 1, lastEnd).addLabels(report);
         return lastEnd;
+    }
+
+    private Lap timeStages(Session session) throws IOException, InterruptedException {
+        if (profiled.isEmpty()) {
+            return () -> {};
+        }
+        StageMeter meter = new StageMeter(profiled);
+        long savedBefore = session.tally().saved();
+        return () -> {
+            double readings = (double) (session.tally().saved() - savedBefore) * profiled.size();
+            StageFigures figures = new StageFigures(meter.stop(), readings);
+            figures.addTo(report);
+            figures.dearestMethods().forEach(progress);
+        };
     }
 
     /** With outages or skew, only whole cycles are timed. */

@@ -4,6 +4,7 @@ import io.surety.bench.cluster.UsageMeter;
 import io.surety.bench.feed.Tally;
 import io.surety.client.ClusterApi;
 import java.io.IOException;
+import java.time.Duration;
 import org.HdrHistogram.Histogram;
 
 /** What a cluster saves from now on, how soon it says so, and at what cost. */
@@ -12,6 +13,7 @@ final class Stopwatch implements AutoCloseable {
     private final UsageMeter meter;
     private final long startedNs;
     private final long savedBefore;
+    private final double senderBefore = senderCpuSeconds();
 
     Stopwatch(ClusterApi api, Tally tally) throws IOException, InterruptedException {
         this.tally = tally;
@@ -30,6 +32,7 @@ final class Stopwatch implements AutoCloseable {
         report.put("saved_per_s", saved / seconds, 0);
         report.put("saved_per_cpu_s", saved / usage.cpuSeconds(), 0);
         report.put("server_cores", usage.cpuSeconds() / seconds, 2);
+        report.put("sender_cores", (senderCpuSeconds() - senderBefore) / seconds, 2);
         report.put("resident_mb", usage.residentBytes() / 1e6, 0);
     }
 
@@ -44,5 +47,14 @@ final class Stopwatch implements AutoCloseable {
     @Override
     public void close() {
         meter.close();
+    }
+
+    private static double senderCpuSeconds() {
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toNanos()
+                / 1e9;
     }
 }

@@ -54,9 +54,14 @@ public record Voltline(
         return text;
     }
 
-    /** For a fleet that shrinks by design, {@code outage} is left out: it would wait for the plugs that have gone. */
     public String manifest(String clock, Profile profile) {
-        return profile == Profile.SURGE ? replace(manifest(clock), "outage: ", "# outage: ") : manifest(clock);
+        String text = manifest(clock);
+        return switch (profile) {
+            // This fleet shrinks by design, and a hold would wait for the plugs that have gone.
+            case SURGE -> replace(text, "outage: ", "# outage: ");
+            case TEXT_KEYS -> replace(replace(text, "home: BIGINT", "home: VARCHAR"), "plug: BIGINT", "plug: VARCHAR");
+            default -> text;
+        };
     }
 
     /** The text of examples/voltline.yaml, with a max_rate in proportion to the fleet. */

@@ -127,6 +127,11 @@ final class BenchCommand implements Callable<Integer> {
             description = "For examples, in place of --plugs. Default: ${DEFAULT-VALUE}.")
     private List<Integer> sizes = List.of();
 
+    @Option(
+            names = "--stages",
+            description = "Also print the nanoseconds that a reading takes in each stage. Needs Linux.")
+    private boolean stages;
+
     @Option(names = "--keep", description = "Leave the nodes' files and logs.")
     private boolean keep;
 
@@ -153,8 +158,9 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private int runExamples() throws IOException, InterruptedException {
-        if (urls != null) {
-            throw new IllegalArgumentException("examples starts a cluster of its own, and takes no --nodes");
+        if (urls != null || stages) {
+            throw new IllegalArgumentException(
+                    "examples starts a cluster of its own, and takes no --nodes or --stages");
         }
         List<Examples.Example> examples = tasks == null
                 ? Examples.all()
@@ -172,7 +178,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private Report run(Settings settings) throws IOException, InterruptedException {
         try (Site site = urls != null ? Site.remote(credentials.api(urls), settings) : startCluster()) {
-            return Benchmark.run(settings, site, Progress::logWithTime);
+            return Benchmark.run(settings, site, stages, Progress::logWithTime);
         }
     }
 

@@ -33,7 +33,10 @@ record Demand(int onShare, int scale, int specialShare, int specialMilliwatts) {
                         (1000 * StrictMath.exp(3.7 + 3.7 * step(seed, elapsed, HOT_RANGE_STAY_SECONDS))));
             case ONE_VALUE -> new Demand(on, scale, share(0.7), 60_000);
             case SURGE -> new Demand(on, scale, share(silentShare(elapsed)), 0);
-            case MOVING, HUGE_HOMES, CHURN, OUTAGE, MESSY -> new Demand(on, scale, 0, 0);
+            case LOCKSTEP -> new Demand(on, scale, ALL, (int) (500_000 + 400_000 * swing));
+            case FLIP -> new Demand(on, scale, share(Math.floorDiv(elapsed, 7) % 2 == 0 ? 0.4 : 0.6), 1_800_000);
+            case CROWD -> new Demand(on, scale, share(1.0 / 3), 3_000);
+            case MOVING, HUGE_HOMES, CHURN, OUTAGE, MESSY, SHUFFLED, TEXT_KEYS -> new Demand(on, scale, 0, 0);
         };
     }
 

@@ -21,6 +21,10 @@ public enum ExampleStream {
 
     private static final List<String> SERVICES =
             IntStream.range(0, 20).mapToObj(number -> "service-" + number).toList();
+    private static final List<Column> WITH_TEXT_KEYS = PlugStream.SCHEMA.columns().stream()
+            .map(column ->
+                    column.type().equals(ColumnType.BIGINT) ? new Column(column.name(), ColumnType.VARCHAR) : column)
+            .toList();
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final int HOUSES = 40;
 
@@ -45,17 +49,23 @@ public enum ExampleStream {
         };
     }
 
-    /** Takes a batch that is laid out as {@link PlugStream}, and a schema with this stream's columns. */
+    /** Voltline's stream may also have its keys as text. */
+    public boolean fits(StreamSchema schema) {
+        return schema.columns().equals(columns())
+                || (this == READINGS && schema.columns().equals(WITH_TEXT_KEYS));
+    }
+
+    /** Takes a batch that is laid out as {@link PlugStream}, and a schema that {@link #fits}. */
     public ReadingBatch recast(ReadingBatch plugs, StreamSchema schema) {
-        if (this == READINGS) {
+        if (schema.columns().equals(PlugStream.SCHEMA.columns())) {
             return plugs;
         }
         ReadingBatch batch = new ReadingBatch(schema, plugs.size());
         for (int row = 0; row < plugs.size(); row++) {
-            if (this == REQUESTS) {
-                addRequest(plugs, row, batch);
-            } else {
-                addMeasurement(plugs, row, batch);
+            switch (this) {
+                case READINGS -> addWithTextKeys(plugs, row, batch);
+                case REQUESTS -> addRequest(plugs, row, batch);
+                case MEASUREMENTS -> addMeasurement(plugs, row, batch);
             }
         }
         return batch;
@@ -65,6 +75,14 @@ public enum ExampleStream {
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void addWithTextKeys(ReadingBatch plugs, int row, ReadingBatch into) {
+        int added = into.addRow();
+        into.copyCell(added, PlugStream.TIME, plugs, row);
+        into.strings(PlugStream.HOME)[added] = Long.toString(plugs.longs(PlugStream.HOME)[row]);
+        into.strings(PlugStream.PLUG)[added] = Long.toString(plugs.longs(PlugStream.PLUG)[row]);
+        into.copyCell(added, PlugStream.LOAD, plugs, row);
     }
 
     private static void addRequest(ReadingBatch plugs, int row, ReadingBatch into) {

@@ -23,7 +23,17 @@ public enum Profile {
     /** Sent by {@link Delivery#OUTAGE}. */
     OUTAGE,
     /** Sent by {@link Delivery#MESSY}, with skipped seconds and times in milliseconds. */
-    MESSY;
+    MESSY,
+    /** Every plug reads within 5 W of the median, and all drift together. */
+    LOCKSTEP,
+    /** Loads are near 3 W or near 1,800 W, and the larger half changes every 7 s. */
+    FLIP,
+    /** A third of the readings lie within 8 mW of the median. */
+    CROWD,
+    /** Each batch has its rows in a new order every second. */
+    SHUFFLED,
+    /** For a stream whose keys are VARCHAR. They are sent as their digits, about 30 in all. */
+    TEXT_KEYS;
 
     /** How this profile is sent, unless the sender chooses otherwise. */
     public Delivery delivery() {

@@ -160,11 +160,11 @@ public final class Trace {
         }
     }
 
-    /** Adds a row for each of those plugs that is not silent, in order, to a batch laid out as {@link PlugStream}. */
+    /** Adds a row for each of those plugs that is not silent to a batch laid out as {@link PlugStream}. */
     public void addReadings(long second, int fromPlug, int toPlug, ReadingBatch batch) {
         int[] loads = new int[toPlug - fromPlug];
         loads(second, fromPlug, toPlug, loads);
-        for (int plug = fromPlug; plug < toPlug; plug++) {
+        for (int plug : sendingOrder(second, fromPlug, toPlug)) {
             if (loads[plug - fromPlug] != SILENT) {
                 int row = batch.addRow();
                 batch.longs(PlugStream.TIME)[row] = timeMs(plug, second);
@@ -173,6 +173,18 @@ public final class Trace {
                 batch.longs(PlugStream.LOAD)[row] = loads[plug - fromPlug];
             }
         }
+    }
+
+    /** Those plugs, silent ones too, in the order in which {@link #addReadings} takes them. */
+    public int[] sendingOrder(long second, int fromPlug, int toPlug) {
+        int[] plugs = new int[toPlug - fromPlug];
+        long seed = Dice.roll(demandSeed + fromPlug, second - spec.startSecond());
+        for (int at = 0; at < plugs.length; at++) {
+            int place = profile == Profile.SHUFFLED ? Math.floorMod(Dice.roll(seed, at), at + 1) : at;
+            plugs[at] = plugs[place];
+            plugs[place] = fromPlug + at;
+        }
+        return plugs;
     }
 
     private static long idOfHome(TraceSpec spec, int home) {
@@ -217,7 +229,10 @@ public final class Trace {
                                 || spellLot(homeIds[plug], elapsed, 6) < Demand.ALL / 10
                         ? SILENT
                         : load;
-            case MOVING, HUGE_HOMES, OUTAGE -> load;
+            case LOCKSTEP -> demand.specialMilliwatts() + lot % 10_000;
+            case FLIP -> (special ? demand.specialMilliwatts() : 3_000) + lot % 1_000;
+            case CROWD -> special ? demand.specialMilliwatts() + lot % 8 : load;
+            case MOVING, HUGE_HOMES, OUTAGE, SHUFFLED, TEXT_KEYS -> load;
         };
     }
 

@@ -107,6 +107,26 @@ class TraceTest {
     }
 
     @Test
+    void theHardCasesCrowdOrThrowTheMedian() {
+        int[] lockstep = loads(fleet(Profile.LOCKSTEP), 50);
+        assertThat(lockstep[lockstep.length - 1] - lockstep[0]).isLessThan(10_000);
+        assertThat(loads(fleet(Profile.FLIP), 6)[10_000]).isLessThan(4_000);
+        assertThat(loads(fleet(Profile.FLIP), 7)[10_000]).isGreaterThanOrEqualTo(1_800_000);
+        int[] crowd = loads(fleet(Profile.CROWD), 50);
+        assertThat(share(crowd, load -> Math.abs(load - crowd[10_000]) < 8)).isGreaterThan(0.32);
+    }
+
+    @Test
+    void onlyShuffledRowsChangeTheirOrder() {
+        int[] inOrder = IntStream.range(100, 200).toArray();
+        Trace shuffled = fleet(Profile.SHUFFLED);
+        assertThat(fleet(Profile.MOVING).sendingOrder(START, 100, 200)).isEqualTo(inOrder);
+        assertThat(shuffled.sendingOrder(START, 100, 200))
+                .containsExactlyInAnyOrder(inOrder)
+                .isNotEqualTo(shuffled.sendingOrder(START + 1, 100, 200));
+    }
+
+    @Test
     void oneHugeHomeHasAFifthOfThePlugs() {
         assertThat(fleet(Profile.HUGE_HOMES).firstPlug(1)).isBetween(4_000, 4_100);
     }

@@ -146,6 +146,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    public synchronized List<Long> pids() {
+        return running.stream().map(ProcessHandle::pid).toList();
+    }
+
     public synchronized int indexOf(String id) {
         return nodes.stream().map(Node::id).toList().indexOf(id);
     }

@@ -58,7 +58,7 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
         }
         int[] loads = new int[parcel.toPlug() - parcel.fromPlug()];
         trace.loads(parcel.second(), parcel.fromPlug(), parcel.toPlug(), loads);
-        int[] plugOfRow = IntStream.range(parcel.fromPlug(), parcel.toPlug())
+        int[] plugOfRow = IntStream.of(trace.sendingOrder(parcel.second(), parcel.fromPlug(), parcel.toPlug()))
                 .filter(plug -> loads[plug - parcel.fromPlug()] != Trace.SILENT)
                 .toArray();
         BitSet noted = (parcel.resend() ? acceptedOnResend : refusedAtFirst)

@@ -31,7 +31,7 @@ public final class NativeSink implements Sink {
         client = SuretyClient.connect(List.of(seed), ClientOptions.DEFAULTS.withCredentials(api.credentials()));
         try {
             writer = client.writer(stream.toString());
-            if (!writer.schema().columns().equals(stream.columns())) {
+            if (!stream.fits(writer.schema())) {
                 throw new IllegalArgumentException(
                         "the stream " + stream + " must have the columns that it has in examples/");
             }
