@@ -21,6 +21,10 @@
       <artifactId>surety-platform</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-kernels</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -5,6 +5,7 @@ import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.cli.local.NodePorts;
 import io.surety.cluster.Node;
+import io.surety.kernels.WarmUp;
 import io.surety.platform.host.HostPlatform;
 import io.surety.platform.host.MarkingPacer;
 import io.surety.server.Server;
@@ -78,6 +79,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
         MarkingPacer.start();
+        WarmUp.inBackground();
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);

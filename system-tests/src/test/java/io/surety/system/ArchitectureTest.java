@@ -45,10 +45,11 @@ class ArchitectureTest {
             entry("workload", "protocol"),
             entry("query", "protocol"),
             entry("sql", "protocol query"),
-            entry("storage", "protocol platform"),
+            entry("kernels", ""),
+            entry("storage", "protocol platform kernels"),
             entry("consensus", "protocol platform storage"),
-            entry("ingest", "protocol platform storage consensus"),
-            entry("operators", "protocol platform storage query"),
+            entry("ingest", "protocol platform kernels storage consensus"),
+            entry("operators", "protocol platform kernels storage query"),
             entry("api", "protocol platform storage consensus query"),
             entry("mesh", "protocol platform storage consensus query api"),
             entry("dataflow", "protocol platform storage consensus mesh"),
@@ -62,7 +63,7 @@ class ArchitectureTest {
             entry("bench", "protocol client workload reference"),
             entry(
                     "cli",
-                    "protocol platform platform.host query api control backup cluster server client workload bench"),
+                    "protocol platform platform.host kernels query api control backup cluster server client workload bench"),
             entry(
                     "simulation",
                     "protocol platform platform.sim storage consensus ingest query sql operators"

@@ -1,0 +1,103 @@
+package io.surety.kernels;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToLongFunction;
+
+/**
+ * One call of each kernel on random input. A drill allocates nothing, takes every branch of its kernel in time, so that
+ * real input never sends it back to the interpreter, and returns a digest of the answer.
+ */
+final class Drills {
+    /** Named as its kernel is. */
+    record Drill(String name, ToLongFunction<Kernels> digest) {}
+
+    private final Random random;
+    private final int mostValues;
+    private final long[] values;
+    private final long[] answers;
+    private final long[] marks;
+    private final byte[] bytes;
+
+    Drills(long seed, int mostValues) {
+        this.mostValues = mostValues;
+        random = new Random(seed);
+        values = new long[mostValues + Kernels.SPARE_LONGS];
+        answers = new long[values.length];
+        marks = new long[wordsOf(mostValues)];
+        bytes = new byte[(mostValues + 1) * Long.BYTES + Kernels.SPARE_BYTES];
+    }
+
+    List<Drill> all() {
+        return List.of(
+                new Drill("extremes", this::extremes),
+                new Drill("markOthers", this::markOthers),
+                new Drill("compress", this::compress),
+                new Drill("expand", this::expand),
+                new Drill("unpack", this::unpack));
+    }
+
+    private long extremes(Kernels kernels) {
+        int count = drawValues();
+        kernels.extremes(values, random.nextInt(count + 1), count, answers);
+        return digest(answers, 2);
+    }
+
+    private long markOthers(Kernels kernels) {
+        int count = drawValues();
+        return kernels.markOthers(values, count, values[0], marks) + digest(marks, wordsOf(count));
+    }
+
+    private long compress(Kernels kernels) {
+        int count = drawValues();
+        drawMarks(count);
+        return digest(answers, kernels.compress(values, count, marks, answers));
+    }
+
+    private long expand(Kernels kernels) {
+        int count = drawValues();
+        drawMarks(count);
+        kernels.expand(values, marks, random.nextLong(), answers, count);
+        return digest(answers, count);
+    }
+
+    private long unpack(Kernels kernels) {
+        int count = random.nextInt(mostValues + 1);
+        int width = Kernels.widthOf(Kernels.maskOf(random.nextInt(Long.SIZE)));
+        int last = bytes.length - Kernels.packedBytes(count, width);
+        random.nextBytes(bytes);
+        kernels.unpack(
+                bytes, random.nextBoolean() ? last : random.nextInt(last), random.nextLong(), width, answers, count);
+        return digest(answers, count);
+    }
+
+    /** Draws some values of one width, and returns how many. */
+    private int drawValues() {
+        int count = random.nextInt(mostValues + 1);
+        int shift = random.nextInt(Long.SIZE);
+        long state = random.nextLong();
+        for (int i = 0; i < count; i++) {
+            state = state * 0x5851F42D4C957F2DL + 1;
+            values[i] = state >> shift;
+        }
+        return count;
+    }
+
+    private void drawMarks(int count) {
+        for (int first = 0; first < count; first += Long.SIZE) {
+            marks[first >>> 6] = random.nextLong() & Kernels.maskOf(Math.min(Long.SIZE, count - first));
+        }
+    }
+
+    private static int wordsOf(int count) {
+        return Math.ceilDiv(count, Long.SIZE);
+    }
+
+    private static long digest(long[] numbers, int count) {
+        long digest = count;
+        for (int i = 0; i < count; i++) {
+            digest = Long.rotateLeft(digest, 5) * 0x9E3779B97F4A7C15L + numbers[i];
+        }
+        return digest;
+    }
+}

@@ -1,0 +1,174 @@
+package io.surety.kernels;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Each kernel as a plain loop. {@link VectorKernels} gives the same answers sooner, so which of them ran never shows.
+ *
+ * <p>Marks are bitmaps, in which place i is bit i % 64 of word i / 64.
+ */
+public sealed class Kernels permits VectorKernels {
+    /** Where a kernel says so, an array needs this many places past its values, which may be read or overwritten. */
+    public static final int SPARE_LONGS = 8;
+
+    public static final int SPARE_BYTES = 64;
+
+    static final Kernels SCALAR = new Kernels();
+
+    /** A wider value would not always lie within eight bytes. */
+    private static final int WIDEST_PACKED = 56;
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static volatile Kernels best = SCALAR;
+
+    Kernels() {}
+
+    /** The plain loops until {@link WarmUp} is done. So ask for each piece of work, and do not keep the answer. */
+    public static Kernels best() {
+        return best;
+    }
+
+    static void use(Kernels kernels) {
+        best = kernels;
+    }
+
+    /** The bits that {@link #pack} needs for values up to so far above their base, unsigned. */
+    public static int widthOf(long span) {
+        int width = Long.SIZE - Long.numberOfLeadingZeros(span);
+        return width > WIDEST_PACKED ? Long.SIZE : width;
+    }
+
+    public static boolean isWidth(int width) {
+        return (width >= 0 && width <= WIDEST_PACKED) || width == Long.SIZE;
+    }
+
+    public static int packedBytes(int count, int width) {
+        return Math.toIntExact(Math.ceilDiv((long) count * width, Byte.SIZE));
+    }
+
+    /** One of the values that were packed from {@code at} on, less its base. */
+    public static long packedAt(byte[] bytes, int at, int width, int index) {
+        long bit = (long) index * width;
+        return (wordAt(bytes, at + (int) (bit >>> 3)) >>> (bit & 7)) & maskOf(width);
+    }
+
+    /** Puts the least and the greatest of values[from, to) in the first two places of {@code into}. */
+    public void extremes(long[] values, int from, int to, long[] into) {
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int i = from; i < to; i++) {
+            least = Math.min(least, values[i]);
+            greatest = Math.max(greatest, values[i]);
+        }
+        into[0] = least;
+        into[1] = greatest;
+    }
+
+    /** Marks those of the first {@code count} values that differ from one, clears the last word's rest, and counts them. */
+    public int markOthers(long[] values, int count, long common, long[] marks) {
+        return markOthersFrom(0, values, count, common, marks);
+    }
+
+    static int markOthersFrom(int from, long[] values, int count, long common, long[] marks) {
+        int marked = 0;
+        for (int first = from; first < count; first += Long.SIZE) {
+            long word = 0;
+            for (int i = Math.min(count, first + Long.SIZE) - 1; i >= first; i--) {
+                long difference = values[i] ^ common;
+                word = (word << 1) | ((difference | -difference) >>> 63);
+            }
+            marks[first >>> 6] = word;
+            marked += Long.bitCount(word);
+        }
+        return marked;
+    }
+
+    /**
+     * Copies the marked values to the front of another array, with {@link #SPARE_LONGS}, or of the same. Returns how many.
+     * Nothing from {@code count} on is marked.
+     */
+    public int compress(long[] values, int count, long[] marks, long[] into) {
+        return compressFrom(0, 0, values, count, marks, into);
+    }
+
+    static int compressFrom(int from, int keptBefore, long[] values, int count, long[] marks, long[] into) {
+        int kept = keptBefore;
+        for (int first = from; first < count; first += Long.SIZE) {
+            for (long word = marks[first >>> 6]; word != 0; word &= word - 1) {
+                into[kept++] = values[first + Long.numberOfTrailingZeros(word)];
+            }
+        }
+        return kept;
+    }
+
+    /** Undoes {@link #compress} into another array, with a common value at unmarked places. Values need {@link #SPARE_LONGS}. */
+    public void expand(long[] values, long[] marks, long common, long[] into, int count) {
+        expandFrom(0, 0, values, marks, common, into, count);
+    }
+
+    static void expandFrom(
+            int from, int takenBefore, long[] values, long[] marks, long common, long[] into, int count) {
+        Arrays.fill(into, from, count, common);
+        int taken = takenBefore;
+        for (int first = from; first < count; first += Long.SIZE) {
+            for (long word = marks[first >>> 6]; word != 0; word &= word - 1) {
+                into[first + Long.numberOfTrailingZeros(word)] = values[taken++];
+            }
+        }
+    }
+
+    /** Writes each of the first {@code count} values, less a base, in so many bits. The bytes need {@link #SPARE_BYTES}. */
+    public void pack(long[] values, int count, long base, int width, byte[] bytes, int at) {
+        packFrom(0, values, count, base, width, bytes, at);
+    }
+
+    static void packFrom(int from, long[] values, int count, long base, int width, byte[] bytes, int start) {
+        int at = start;
+        if (width == Long.SIZE) {
+            for (int i = from; i < count; i++, at += Long.BYTES) {
+                LONG.set(bytes, at, values[i] - base);
+            }
+            return;
+        }
+        long pending = 0;
+        for (int i = from, bits = 0; i < count; i++) {
+            pending |= (values[i] - base) << bits;
+            LONG.set(bytes, at, pending);
+            bits += width;
+            at += bits >>> 3;
+            pending >>>= bits & ~7;
+            bits &= 7;
+        }
+    }
+
+    /** Undoes {@link #pack}. The bytes need no spare places. */
+    public void unpack(byte[] bytes, int at, long base, int width, long[] into, int count) {
+        unpackFrom(0, bytes, at, base, width, into, count);
+    }
+
+    static void unpackFrom(int from, byte[] bytes, int at, long base, int width, long[] into, int count) {
+        for (int i = from; i < count; i++) {
+            into[i] = base + packedAt(bytes, at, width, i);
+        }
+    }
+
+    static long maskOf(int width) {
+        return width == Long.SIZE ? -1 : (1L << width) - 1;
+    }
+
+    private static long wordAt(byte[] bytes, int at) {
+        return at <= bytes.length - Long.BYTES ? (long) LONG.get(bytes, at) : lastWordAt(bytes, at);
+    }
+
+    private static long lastWordAt(byte[] bytes, int at) {
+        long word = 0;
+        for (int i = bytes.length - 1; i >= at; i--) {
+            word = (word << Byte.SIZE) | (bytes[i] & 0xFF);
+        }
+        return word;
+    }
+}

@@ -1,0 +1,141 @@
+package io.surety.kernels;
+
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.NE;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Every use of the Vector API, for vectors of four or eight longs. A kernel leaves what does not fill a vector to its
+ * twin. No vector is passed to a method, where it would be boxed unless the method were inlined.
+ */
+final class VectorKernels extends Kernels {
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final int LANES = LONGS.length();
+
+    private static final Lanes PACKING = new Lanes(LANES);
+
+    /** Vectors of other sizes gain too little or are untried. */
+    static Kernels ifSuited() {
+        return LANES == 4 || LANES == 8 ? new VectorKernels() : SCALAR;
+    }
+
+    @Override
+    public void extremes(long[] values, int from, int to, long[] into) {
+        if (to - from < LANES) {
+            super.extremes(values, from, to, into);
+            return;
+        }
+        LongVector least = LongVector.fromArray(LONGS, values, to - LANES);
+        LongVector greatest = least;
+        for (int i = from; i < to - LANES; i += LANES) {
+            LongVector next = LongVector.fromArray(LONGS, values, i);
+            least = least.min(next);
+            greatest = greatest.max(next);
+        }
+        if (LANES == 8) {
+            into[0] = least.reduceLanes(MIN);
+            into[1] = greatest.reduceLanes(MAX);
+        } else {
+            // AVX2 has no such reduction.
+            into[0] = Math.min(Math.min(least.lane(0), least.lane(1)), Math.min(least.lane(2), least.lane(3)));
+            into[1] = Math.max(
+                    Math.max(greatest.lane(0), greatest.lane(1)), Math.max(greatest.lane(2), greatest.lane(3)));
+        }
+    }
+
+    @Override
+    public int markOthers(long[] values, int count, long common, long[] marks) {
+        int whole = count & -Long.SIZE;
+        int marked = 0;
+        long word = 0;
+        for (int i = 0; i < whole; i += LANES) {
+            long bits =
+                    LongVector.fromArray(LONGS, values, i).compare(NE, common).toLong();
+            word = (word >>> LANES) | (bits << (Long.SIZE - LANES));
+            marks[i >>> 6] = word;
+            marked += Long.bitCount(bits);
+        }
+        return marked + markOthersFrom(whole, values, count, common, marks);
+    }
+
+    @Override
+    public int compress(long[] values, int count, long[] marks, long[] into) {
+        int whole = count & -Long.SIZE;
+        int kept = 0;
+        for (int i = 0; i < whole; i += LANES) {
+            long bits = (marks[i >>> 6] >>> i) & ((1 << LANES) - 1);
+            LongVector.fromArray(LONGS, values, i)
+                    .compress(VectorMask.fromLong(LONGS, bits))
+                    .intoArray(into, kept);
+            kept += Long.bitCount(bits);
+        }
+        return compressFrom(whole, kept, values, count, marks, into);
+    }
+
+    @Override
+    public void expand(long[] values, long[] marks, long common, long[] into, int count) {
+        int whole = count & -Long.SIZE;
+        int taken = 0;
+        for (int i = 0; i < whole; i += LANES) {
+            long bits = (marks[i >>> 6] >>> i) & ((1 << LANES) - 1);
+            LongVector.fromArray(LONGS, values, taken)
+                    .sub(common)
+                    .expand(VectorMask.fromLong(LONGS, bits))
+                    .add(common)
+                    .intoArray(into, i);
+            taken += Long.bitCount(bits);
+        }
+        expandFrom(whole, taken, values, marks, common, into, count);
+    }
+
+    @Override
+    public void unpack(byte[] bytes, int at, long base, int width, long[] into, int count) {
+        int whole = 0;
+        if (width > 0 && width <= Lanes.WIDEST) {
+            whole = Math.min(count / 8, Math.max(0, bytes.length - at - BYTES.length()) / width) * 8;
+            long mask = maskOf(width);
+            for (int i = 0; i < whole; i += LANES) {
+                int lane = width * 8 + (i & 7);
+                IntVector packed = ByteVector.fromArray(BYTES, bytes, at + (i >>> 3) * width)
+                        .reinterpretAsInts();
+                IntVector.fromArray(INTS, PACKING.sources, 2 * lane)
+                        .selectFrom(packed)
+                        .reinterpretAsLongs()
+                        .lanewise(LSHR, LongVector.fromArray(LONGS, PACKING.shifts, lane))
+                        .and(mask)
+                        .add(base)
+                        .intoArray(into, i);
+            }
+        }
+        unpackFrom(whole, bytes, at, base, width, into, count);
+    }
+
+    /**
+     * Eight values of w bits take w bytes, and each lies within two adjacent ints. For each width and each of the eight,
+     * these are the ints and the bits to shift out. Ints can be permuted on AVX2, where bytes cannot.
+     */
+    private static final class Lanes {
+        static final int WIDEST = Integer.SIZE;
+
+        final int[] sources = new int[(WIDEST + 1) * 16];
+        final long[] shifts = new long[(WIDEST + 1) * 8];
+
+        Lanes(int longs) {
+            for (int lane = 0; lane < shifts.length; lane++) {
+                int bit = (lane / 8) * (lane % 8);
+                sources[2 * lane] = bit / Integer.SIZE;
+                sources[2 * lane + 1] = Math.min(bit / Integer.SIZE + 1, 2 * longs - 1);
+                shifts[lane] = bit % Integer.SIZE;
+            }
+        }
+    }
+}
