@@ -1,7 +1,9 @@
 package io.surety.query.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.graph.Vertex;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param fixedRanges whether value-range boundaries stay where they are, whatever the load
  * @param partitions the fewest partitions that it should have; 0 leaves that to the controller
  * @param outage null if no second is ever held
+ * @param derivation null for a stream that clients write
  */
 public record StreamDefinition(
         String name,
@@ -22,8 +25,16 @@ public record StreamDefinition(
         boolean fixedRanges,
         int partitions,
         List<TopicMapping> mqtt,
-        @Nullable Outage outage) {
+        @Nullable Outage outage,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Derivation derivation) {
     public static final int MAX_PARTITIONS = 500;
+
+    /**
+     * Where a derived stream's readings come from.
+     *
+     * @param clock the ingested stream whose clock and lateness it follows
+     */
+    public record Derivation(String vertex, String clock) {}
 
     public StreamDefinition {
         // Absent from definitions that were stored without it.
@@ -34,11 +45,30 @@ public record StreamDefinition(
         this(name, schema, wallClock, maxRate, false, 0, List.of(), null);
     }
 
+    public StreamDefinition(
+            String name,
+            StreamSchema schema,
+            boolean wallClock,
+            long maxRate,
+            boolean fixedRanges,
+            int partitions,
+            List<TopicMapping> mqtt,
+            @Nullable Outage outage) {
+        this(name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, outage, null);
+    }
+
+    /** A vertex's output, shuffled by its first key column. The catalog gives it the terms of its clock's stream. */
+    public static StreamDefinition derived(String name, Vertex vertex, String clockStream) {
+        return new StreamDefinition(
+                name, vertex.output(), false, 0, false, 0, List.of(), null, new Derivation(vertex.name(), clockStream));
+    }
+
     public StreamDefinition withPartitions(int fewest) {
-        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage);
+        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage, derivation);
     }
 
     public StreamDefinition withOutage(@Nullable Outage newOutage) {
-        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage);
+        return new StreamDefinition(
+                name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage, derivation);
     }
 }

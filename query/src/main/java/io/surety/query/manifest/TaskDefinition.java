@@ -3,9 +3,24 @@ package io.surety.query.manifest;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
 import java.util.Locale;
+import java.util.Objects;
 
-/** A task as a manifest declares it, with the stream that it reads and its plan. */
-public record TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
+/**
+ * A task as a manifest declares it, with its plan.
+ *
+ * @param stream the one that the plan reads, which may be derived
+ */
+public record TaskDefinition(
+        String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan, Upstream upstream) {
+    public TaskDefinition {
+        // Absent from definitions that were stored without it.
+        upstream = Objects.requireNonNullElse(upstream, Upstream.NONE);
+    }
+
+    public TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
+        this(name, sql, contract, retainMs, stream, plan, Upstream.NONE);
+    }
+
     /** Whether an upgrade may change its results, so that none may be made or read until then. */
     public boolean awaitsUpgrade() {
         return plan.needsUpgrade();
@@ -17,7 +32,7 @@ public record TaskDefinition(String name, String sql, Contract contract, long re
     }
 
     public TaskDefinition withPlan(QueryPlan other) {
-        return new TaskDefinition(name, sql, contract, retainMs, stream, other);
+        return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream);
     }
 
     /** Whether its fallback saves CPU under overload, by letting its rows be judged against an earlier quantile. */

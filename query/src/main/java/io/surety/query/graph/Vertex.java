@@ -1,0 +1,17 @@
+package io.surety.query.graph;
+
+import io.surety.protocol.StreamSchema;
+import java.util.List;
+
+/**
+ * An operator that makes readings for others. It has a part at each partition of one stream, and never runs past the
+ * slides that this has closed.
+ *
+ * @param beside that stream's name
+ * @param output the first key column is the one that {@link Routing#BY_KEY} goes by
+ */
+public record Vertex(String name, OperatorSpec spec, String beside, List<Edge> inputs, StreamSchema output) {
+    public Source asSource() {
+        return Source.vertex(name);
+    }
+}

@@ -1,0 +1,2 @@
+/** The dataflow graph, as records that survive JSON. Start at Vertex. */
+package io.surety.query.graph;

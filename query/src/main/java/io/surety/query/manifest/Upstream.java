@@ -1,0 +1,27 @@
+package io.surety.query.manifest;
+
+import io.surety.query.Json;
+import io.surety.query.graph.Vertex;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The inner vertices, derived streams and tasks that a task's readings come through. They exist while some task lists
+ * them, and users do not see them. Any order will do.
+ */
+public record Upstream(List<Vertex> vertices, List<StreamDefinition> streams, List<TaskDefinition> tasks) {
+    public static final Upstream NONE = new Upstream(List.of(), List.of(), List.of());
+
+    private static final String INNER = "$";
+
+    /** A name that only equal content has, so that tasks which need the same thing share it. */
+    public static String nameOf(String hint, Object content) {
+        UUID digest = UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(content));
+        return INNER + hint + "_" + HexFormat.of().toHexDigits(digest.getLeastSignificantBits());
+    }
+
+    public static boolean isInner(String name) {
+        return name.startsWith(INNER);
+    }
+}
