@@ -9,6 +9,7 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Fills batches from plain Java values. */
 public final class Rows {
@@ -17,10 +18,11 @@ public final class Rows {
     /**
      * Adds a row, with a value for each column in the stream's order: an {@link Instant} for TIMESTAMP, a string for
      * VARCHAR, and any {@link Number} for BIGINT and DECIMAL, rounded half away from zero. A key or sequence must fit as it is.
+     * A table's values may be null.
      *
      * @throws IllegalArgumentException naming the column; the batch is then unchanged
      */
-    public static void add(ReadingBatch batch, Object... values) {
+    public static void add(ReadingBatch batch, @Nullable Object... values) {
         List<Column> columns = batch.schema().columns();
         if (values.length != columns.size()) {
             throw new IllegalArgumentException(values.length + " values for the columns "
@@ -30,7 +32,9 @@ public final class Rows {
         for (int index = 0; index < values.length; index++) {
             Column column = columns.get(index);
             try {
-                if (column.type().kind() == ColumnType.Kind.VARCHAR && values[index] instanceof String text) {
+                if (values[index] == null) {
+                    batch.setNull(row, index);
+                } else if (column.type().kind() == ColumnType.Kind.VARCHAR && values[index] instanceof String text) {
                     batch.strings(index)[row] = text;
                 } else {
                     long value =
@@ -53,24 +57,27 @@ public final class Rows {
         ReadingBatch clean = batch;
         for (int index : batch.schema().textColumns()) {
             for (int row = 0; row < batch.size(); row++) {
-                String text = batch.strings(index)[row];
-                String problem = text == null ? "is null" : ReadingBatch.problemWithText(Spaces.strip(text));
+                String given = batch.strings(index)[row];
+                String text = given == null ? "" : Spaces.strip(given);
+                String problem = given == null && !batch.schema().mayBeNull(index)
+                        ? "is null"
+                        : ReadingBatch.problemWithText(text);
                 if (problem != null) {
                     throw new IllegalArgumentException(
                             "column " + batch.schema().columns().get(index).name() + " of row " + row + " " + problem);
                 }
-                if (Spaces.surround(batch.strings(index)[row])) {
+                if (!text.equals(given)) {
                     clean = clean == batch
                             ? batch.select(IntStream.range(0, batch.size()).toArray())
                             : clean;
-                    clean.strings(index)[row] = Spaces.strip(batch.strings(index)[row]);
+                    clean.strings(index)[row] = text;
                 }
             }
         }
         return clean;
     }
 
-    private static long toLong(ColumnType type, Object value, boolean exact) {
+    private static long toLong(ColumnType type, @Nullable Object value, boolean exact) {
         if (type.kind() == ColumnType.Kind.TIMESTAMP && value instanceof Instant time) {
             return time.toEpochMilli();
         }

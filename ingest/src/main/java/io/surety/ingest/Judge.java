@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves a batch's readings or finds why not. Runs on every replica, for every reading. */
@@ -50,6 +51,7 @@ final class Judge {
     private final Cutoffs cutoffs;
     private final Holds holds;
     private final AwaitedLoans loans;
+    private final @Nullable TableHistory table;
     private final Headway headway;
     private final FutureRefusals refusals;
     private final RowChecks checks;
@@ -83,7 +85,9 @@ final class Judge {
             Tenure tenure,
             Cutoffs cutoffs,
             Holds holds,
-            AwaitedLoans loans) {
+            AwaitedLoans loans,
+            @Nullable TableHistory table) {
+        this.table = table;
         this.loans = loans;
         this.cutoffs = cutoffs;
         this.holds = holds;
@@ -154,6 +158,12 @@ final class Judge {
         }
         holds.judged(clockMs);
         int[] unsaved = rows.toIntArray();
+        if (table != null) {
+            int[] saved = IntStream.range(0, batch.size())
+                    .filter(row -> Arrays.binarySearch(unsaved, row) < 0)
+                    .toArray();
+            table.add(numbered.select(saved, keys), store.floor());
+        }
         long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
     }
@@ -193,7 +203,12 @@ final class Judge {
 
     /** In open readings. */
     private long weightOfAccounts() {
-        return cutoffs.oldRules() ? 0 : allowances.heapBytes() / Room.bytesPerOpenReading(schema);
+        return cutoffs.oldRules() ? 0 : (allowances.heapBytes() + tableBytes()) / Room.bytesPerOpenReading(schema);
+    }
+
+    /** What a table's rows take, with a snapshot's copy of them. */
+    long tableBytes() {
+        return table == null ? 0 : 2 * table.heapBytes();
     }
 
     void follow(Entry entry) {

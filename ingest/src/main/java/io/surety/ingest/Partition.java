@@ -6,6 +6,7 @@ import io.surety.ingest.hold.RollCall;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
@@ -181,6 +182,25 @@ public final class Partition {
     /** Answers another partition's {@link PartitionContext#callRoll}. */
     public CompletableFuture<RollCall.Answer> answer(RollCall call) {
         return withClock((reply, clockMs) -> reply.complete(new Rolls(context, machine).answer(call, clockMs)));
+    }
+
+    /**
+     * The next of its closed slides up to {@code limit}, for some keys. See {@link Extract#of}.
+     *
+     * @param withBase whether a table also gives its rows as of {@code after}
+     */
+    public Extract extract(HashRange keys, long after, int skipped, long limit, int mostBytes, boolean withBase) {
+        TableHistory table = machine.table();
+        if (table == null) {
+            return Extract.of(blocks(), keys, after, skipped, limit, mostBytes);
+        }
+
+        return new TableExtracts(table, spec.schema(), keys, mostBytes).next(after, skipped, limit, withBase);
+    }
+
+    /** What the next extract that a child takes in must skip. */
+    public int imported() {
+        return machine.imported();
     }
 
     /** Closes a child's next slides with its parent's readings. */

@@ -42,6 +42,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Holds holds;
     private final Allowances allowances;
     private final AwaitedLoans loans = new AwaitedLoans();
+    private final @Nullable TableHistory table;
     private final Judge judge;
     private final Spiller spiller;
     private final Footprint footprint;
@@ -72,7 +73,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
-        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans);
+        table = spec.schema().ofTable() ? new TableHistory(spec.schema()) : null;
+        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans, table);
         spiller = new Spiller(store, spills, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
         store.whenCached(this::reportSize);
@@ -86,6 +88,17 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     BlockStore store() {
         return store;
+    }
+
+    /** Null unless it is a table's. */
+    @Nullable
+    TableHistory table() {
+        return table;
+    }
+
+    /** What the next extract of a split's child must skip. */
+    int imported() {
+        return table == null ? store.rowsIn(store.closedThrough() + 1) : table.importedBuckets();
     }
 
     Spills spills() {
@@ -233,6 +246,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             spiller.stowHeld(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), entry);
         }
         store.raiseFloor(safeFloor(entry.floor()));
+        if (table != null) {
+            table.follow(store.floor());
+        }
         if (entry.version() >= Formats.FREED_KEYS) {
             store.keys().freeThrough(store.floor());
         }
@@ -268,6 +284,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         loans.write(out);
         store.write(out);
         spills.write(out);
+        if (table != null) {
+            table.write(out);
+        }
         return out.toBytes();
     }
 
@@ -310,6 +329,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         } else {
             spills.restore(in);
         }
+        if (table != null) {
+            table.restore(in);
+        }
         judge.recount();
         reportSize();
         listener.restored();
@@ -321,12 +343,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     long openBytes() {
-        return Room.bytesOf(spec.schema(), 0, judge.openWeight());
+        return Room.bytesOf(spec.schema(), 0, judge.openWeight()) + judge.tableBytes();
     }
 
     /** The same at every replica. */
     private long neededBytes() {
-        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openWeight());
+        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openWeight()) + judge.tableBytes();
     }
 
     private static long readNeededBytes(ByteReader in, int version) {
@@ -359,6 +381,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         listener.resized(
                 footprint.bytes(judge.chargedWeight())
                         + allowances.heapBytes()
+                        + judge.tableBytes()
                         + holds.habits().heapBytes(),
                 retired ? 0 : store.keys().weight());
     }
@@ -414,8 +437,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void takeIn(Extract extract) {
-        if (extract.after() == store.closedThrough() && extract.skipped() == store.rowsIn(extract.after() + 1)) {
-            extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
+        if (extract.after() == store.closedThrough() && extract.skipped() == imported()) {
+            if (table != null) {
+                table.takeIn(extract, store);
+            } else {
+                extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
+            }
             close(extract.through());
             judge.recount();
         }

@@ -26,11 +26,11 @@ final class RowChecks {
                 return value.length() <= max / 3 || value.getBytes(StandardCharsets.UTF_8).length <= max;
             }
             long value = batch.longs(column)[row];
-            return value >= -max && value <= max;
+            return (value >= -max && value <= max) || batch.isNull(row, column);
         }
 
         boolean passesAll(ReadingBatch batch) {
-            if (text) {
+            if (text || batch.schema().ofTable()) {
                 return IntStream.range(0, batch.size()).allMatch(row -> passes(batch, row));
             }
             long[] values = batch.longs(column);
@@ -88,7 +88,7 @@ final class RowChecks {
     String problemWithKey(ReadingBatch batch, int row) {
         for (int column : textColumns) {
             String text = batch.strings(column)[row];
-            if (text.isEmpty() || Spaces.surround(text)) {
+            if (text.isEmpty() ? !batch.schema().mayBeNull(column) : Spaces.surround(text)) {
                 return batch.schema().columns().get(column).name()
                         + (text.isEmpty() ? ": the text is empty" : ": the text has outer spaces");
             }

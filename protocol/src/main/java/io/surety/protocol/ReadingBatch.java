@@ -8,6 +8,7 @@ import io.surety.protocol.bytes.PackedStrings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -19,10 +20,13 @@ public final class ReadingBatch {
     /** The most readings in one encoded batch. */
     public static final int MAX_ROWS = 1 << 17;
 
-    /** The longest VARCHAR key, in UTF-8 bytes. */
+    /** The longest VARCHAR, in UTF-8 bytes. */
     public static final int MAX_TEXT_BYTES = 256;
 
     private static final int FORMAT_VERSION = 1;
+
+    /** The digest of a null number. Unlike 0, it is not a likely value. */
+    private static final long NULL_DIGEST = 0x9E3779B97F4A7C15L;
 
     /** One partition's share of a batch: its row i is row {@code sourceRows[i]} of the whole. */
     public record Part(int partition, ReadingBatch readings, int[] sourceRows) {}
@@ -32,6 +36,10 @@ public final class ReadingBatch {
     private final boolean[] isText;
     private final long[][] longs;
     private final String[][] strings;
+
+    /** Of a table's rows, a bit for each number that is null. A null text is empty. */
+    private long[] nulls = {};
+
     private int capacity;
     private int size;
 
@@ -94,6 +102,9 @@ public final class ReadingBatch {
         if (size == capacity) {
             grow(Math.max(16, Math.multiplyExact(capacity, 2)));
         }
+        if (schema.ofTable()) {
+            nulls[size] = 0;
+        }
         return size++;
     }
 
@@ -105,6 +116,12 @@ public final class ReadingBatch {
         }
     }
 
+    public void addRows(ReadingBatch from) {
+        for (int row = 0; row < from.size; row++) {
+            addRow(from, row);
+        }
+    }
+
     /** Sets one value to that of another batch's row. */
     public void copyCell(int row, int column, ReadingBatch from, int fromRow) {
         if (isText[column]) {
@@ -112,6 +129,44 @@ public final class ReadingBatch {
         } else {
             longs[column][row] = from.longs[column][fromRow];
         }
+        if (schema.mayBeNull(column)) {
+            longs[column][row] = from.longs[column][fromRow];
+            markNull(row, column, from.nulls[fromRow] >>> column);
+        }
+    }
+
+    /** Makes one of a table's values null. A text is also null if it is empty. */
+    public void setNull(int row, int column) {
+        if (!schema.mayBeNull(column)) {
+            throw new IllegalArgumentException("only a table's values may be null");
+        }
+        if (isText[column]) {
+            strings[column][row] = "";
+        } else {
+            longs[column][row] = NULL_DIGEST;
+            markNull(row, column, 1);
+        }
+    }
+
+    public boolean isNull(int row, int column) {
+        return schema.ofTable()
+                && (isText[column]
+                        ? strings[column][row].isEmpty()
+                        : (nulls[row] >>> column & 1) != 0 && longs[column][row] == NULL_DIGEST);
+    }
+
+    /** Whether it is a table's row whose values are all null. */
+    public boolean deletesKey(int row) {
+        for (int column = 0; column < isText.length; column++) {
+            if (!isNull(row, column) && schema.mayBeNull(column)) {
+                return false;
+            }
+        }
+        return schema.ofTable();
+    }
+
+    private void markNull(int row, int column, long lowestBit) {
+        nulls[row] = (nulls[row] & ~(1L << column)) | ((lowestBit & 1) << column);
     }
 
     /** Sets the number of rows, whose columns the caller then sets or reads. */
@@ -127,7 +182,10 @@ public final class ReadingBatch {
         this.size = Objects.checkIndex(size, this.size + 1);
     }
 
-    /** The live array behind a column that is not VARCHAR. It may be longer than the batch; adding a row may replace it. */
+    /**
+     * The live array behind a column that is not VARCHAR. It may be longer than the batch; adding a row may replace it. Once
+     * decoded, a table's texts and nulls have digests here, by which a partition tells a duplicate from a conflict.
+     */
     public long[] longs(int column) {
         return longs[column];
     }
@@ -194,7 +252,8 @@ public final class ReadingBatch {
             if (isText[column]) {
                 String[] from = strings[column];
                 Arrays.setAll(selected.strings[column], i -> from[rows[i]]);
-            } else {
+            }
+            if (hasLongs(column)) {
                 long[] from = longs[column];
                 long[] to = selected.longs[column];
                 for (int i = 0; i < rows.length; i++) {
@@ -202,7 +261,27 @@ public final class ReadingBatch {
                 }
             }
         }
+        Arrays.setAll(selected.nulls, i -> nulls[rows[i]]);
         return selected;
+    }
+
+    /** A copy with its rows in the order of time and sequence. */
+    public ReadingBatch inTimeOrder() {
+        long[] timesMs = longs(schema.timeColumn());
+        return select(IntStream.range(0, size)
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(row -> timesMs[row]).thenComparingLong(this::sequenceOf))
+                .mapToInt(Integer::intValue)
+                .toArray());
+    }
+
+    /** Its rows as batches of at most {@link #MAX_ROWS}; none if it is empty. */
+    public List<byte[]> encodeInParts() {
+        return IntStream.iterate(0, from -> from < size, from -> from + MAX_ROWS)
+                .mapToObj(from -> select(IntStream.range(from, Math.min(size, from + MAX_ROWS))
+                                .toArray())
+                        .encode())
+                .toList();
     }
 
     /** The form in which readings travel to their partition. */
@@ -221,6 +300,12 @@ public final class ReadingBatch {
     public void writeColumn(ByteWriter out, int column) {
         if (isText[column]) {
             PackedStrings.write(out, strings[column], size);
+        } else if (schema.mayBeNull(column)) {
+            long[] values = new long[size];
+            Arrays.setAll(values, row -> isNull(row, column) ? 0 : longs[column][row]);
+            PackedLongs.write(out, values, 0, size);
+            Arrays.setAll(values, row -> isNull(row, column) ? 1 : 0);
+            PackedLongs.write(out, values, 0, size);
         } else {
             PackedLongs.write(out, longs[column], 0, size);
         }
@@ -232,6 +317,24 @@ public final class ReadingBatch {
             PackedStrings.read(in, strings[column], size);
         } else {
             PackedLongs.read(in, longs[column], 0, size);
+        }
+        if (schema.mayBeNull(column) && isText[column]) {
+            for (int row = 0; row < size; row++) {
+                longs[column][row] = Routing.digestOf(strings[column][row]);
+            }
+        } else if (schema.mayBeNull(column)) {
+            readNulls(in, column);
+        }
+    }
+
+    private void readNulls(ByteReader in, int column) {
+        long[] flags = new long[size];
+        PackedLongs.read(in, flags, 0, size);
+        for (int row = 0; row < size; row++) {
+            markNull(row, column, 0);
+            if (flags[row] != 0) {
+                setNull(row, column);
+            }
         }
     }
 
@@ -282,10 +385,16 @@ public final class ReadingBatch {
         for (int column = 0; column < isText.length; column++) {
             if (isText[column]) {
                 strings[column] = Arrays.copyOf(strings[column], newCapacity);
-            } else {
+            }
+            if (hasLongs(column)) {
                 longs[column] = Arrays.copyOf(longs[column], newCapacity);
             }
         }
+        nulls = schema.ofTable() ? Arrays.copyOf(nulls, newCapacity) : nulls;
         capacity = newCapacity;
+    }
+
+    private boolean hasLongs(int column) {
+        return !isText[column] || schema.mayBeNull(column);
     }
 }

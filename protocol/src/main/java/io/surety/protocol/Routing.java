@@ -28,13 +28,17 @@ public final class Routing {
         return (hash ^ (hash >>> 31)) >>> Integer.SIZE;
     }
 
-    /** Text is first reduced to a number by 64-bit FNV-1a over its UTF-8 bytes. */
     public static long hashOf(String key) {
+        return hashOf(digestOf(key));
+    }
+
+    /** 64-bit FNV-1a over a text's UTF-8 bytes. */
+    static long digestOf(String key) {
         long hash = 0xCBF29CE484222325L;
         for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
             hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
         }
-        return hashOf(hash);
+        return hash;
     }
 
     /** Which of so many equal ranges holds a hash. */

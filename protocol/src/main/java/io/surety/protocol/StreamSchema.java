@@ -1,11 +1,12 @@
 package io.surety.protocol;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What senders know of a stream. Only its last three fields ever change. Columns are named by their index. Slide E is the second [E-1, E).
+ * What senders know of a stream. Only its three durations ever change. Columns are named by their index. Slide E is the second [E-1, E).
  *
  * @param keyColumns coarse to fine; the first one picks the partition
  * @param sequenceColumn -1 if there is none
@@ -21,7 +22,50 @@ public record StreamSchema(
         @Nullable String timeZone,
         long latenessMs,
         long aheadMs,
-        long rememberMs) {
+        long rememberMs,
+        Kind kind) {
+    /** A table keeps each key's newest row for good, and its values may be text, or null. */
+    public enum Kind {
+        STREAM,
+        TABLE
+    }
+
+    public StreamSchema {
+        // Absent from schemas that were stored before there were tables.
+        kind = Objects.requireNonNullElse(kind, Kind.STREAM);
+    }
+
+    /** Of a stream that is no table. */
+    public StreamSchema(
+            List<Column> columns,
+            int timeColumn,
+            List<Integer> keyColumns,
+            int sequenceColumn,
+            long timeUnitNanos,
+            @Nullable String timeZone,
+            long latenessMs,
+            long aheadMs,
+            long rememberMs) {
+        this(
+                columns,
+                timeColumn,
+                keyColumns,
+                sequenceColumn,
+                timeUnitNanos,
+                timeZone,
+                latenessMs,
+                aheadMs,
+                rememberMs,
+                Kind.STREAM);
+    }
+
+    public boolean ofTable() {
+        return kind == Kind.TABLE;
+    }
+
+    public boolean mayBeNull(int column) {
+        return ofTable() && column != timeColumn && !identifies(column);
+    }
 
     /** The columns that are no part of a reading's identity, in order. */
     public List<Integer> valueColumns() {
@@ -41,7 +85,8 @@ public record StreamSchema(
                 timeZone,
                 newLatenessMs,
                 newAheadMs,
-                newRememberMs);
+                newRememberMs,
+                kind);
     }
 
     /** Whether the two differ at most in lateness, ahead and remember. */

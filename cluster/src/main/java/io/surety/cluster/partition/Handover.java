@@ -86,8 +86,8 @@ final class Handover {
         return blocks.whenClosedPast(request.after(), through -> {
                     long startedMs = nowMs();
                     int mostBytes = Math.min(request.mostBytes(), mostImportBytes());
-                    Extract extract = Extract.of(
-                            partition.blocks(), request.keys(), request.after(), request.skipped(), through, mostBytes);
+                    Extract extract = partition.extract(
+                            request.keys(), request.after(), request.skipped(), through, mostBytes, request.withBase());
                     return Async.after(loop, restMs(extract, mostBytes, nowMs() - startedMs), extract);
                 })
                 .thenCompose(rested -> rested);
@@ -197,8 +197,11 @@ final class Handover {
                                 parent,
                                 entry.keys(),
                                 partition.closedThrough(),
-                                partition.readingsIn(partition.closedThrough() + 1),
-                                mostBytes));
+                                partition.imported(),
+                                mostBytes,
+                                partition.closedThrough()
+                                        == Objects.requireNonNull(entry.parent())
+                                                .origin()));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();

@@ -42,8 +42,13 @@ public final class PartitionCalls {
      */
     public record RowsReached(long through, long rowCount, long slideReadings, List<FailedSlides> failures) {}
 
-    /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
-    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped, int mostBytes) {}
+    /**
+     * Asks for the readings of some keys in the closed slides past {@code after}, but for the first {@code skipped}.
+     *
+     * @param withBase whether a table also gives its rows as of {@code after}
+     */
+    public record ExtractRequest(
+            FeedId blocks, HashRange keys, long after, int skipped, int mostBytes, boolean withBase) {}
 
     /** A client's batch. */
     public record Send(Stamp stamp, byte[] batch) {}
@@ -66,13 +71,15 @@ public final class PartitionCalls {
                             .putVarint(request.keys.to())
                             .putSigned(request.after)
                             .putVarint(request.skipped)
-                            .putVarint(request.mostBytes),
+                            .putVarint(request.mostBytes)
+                            .putBoolean(request.withBase),
                     in -> new ExtractRequest(
                             FeedId.read(in),
                             new HashRange(in.getVarint(), in.getVarint()),
                             in.getSigned(),
                             in.getCount(Integer.MAX_VALUE),
-                            in.getCount(Extract.MAX_BYTES))),
+                            in.getCount(Extract.MAX_BYTES),
+                            in.getBoolean())),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     public static final Method<byte[], byte[]> LEND =

@@ -29,7 +29,9 @@ final class RouteCodec {
                         .putByte(column.type().kind().ordinal())
                         .putByte(column.type().precision())
                         .putByte(column.type().scale()));
-        out.putVarint(schema.timeColumn());
+        // A client that knows no tables finds this out of range, and so cannot send rows without their nulls.
+        out.putVarint(schema.timeColumn()
+                + (schema.ofTable() ? (long) schema.columns().size() : 0));
         writeList(out, schema.keyColumns(), column -> out.putVarint(column));
         out.putVarint(schema.sequenceColumn() + 1L)
                 .putVarint(schema.timeUnitNanos())
@@ -76,21 +78,22 @@ final class RouteCodec {
                 () -> new Column(
                         in.getString(),
                         new ColumnType(kinds[in.getCount(kinds.length - 1)], in.getByte(), in.getByte())));
-        int timeColumn = in.getCount(columns.size() - 1);
+        int timeAndKind = in.getCount(2 * columns.size() - 1);
         List<Integer> keyColumns = readList(in, () -> in.getCount(columns.size() - 1));
         int sequenceColumn = in.getCount(columns.size()) - 1;
         long timeUnitNanos = in.getVarint();
         String zone = in.getString();
         return new StreamSchema(
                 columns,
-                timeColumn,
+                timeAndKind % columns.size(),
                 keyColumns,
                 sequenceColumn,
                 timeUnitNanos,
                 zone.isEmpty() ? null : zone,
                 in.getVarint(),
                 in.getVarint(),
-                in.getVarint());
+                in.getVarint(),
+                timeAndKind < columns.size() ? StreamSchema.Kind.STREAM : StreamSchema.Kind.TABLE);
     }
 
     private static <T> void writeList(ByteWriter out, List<T> list, Consumer<T> writeOne) {

@@ -2,6 +2,7 @@ package io.surety.server.text;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.DecimalMark;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +98,11 @@ final class DecimalMarks {
         unsurveyed = null;
         DecimalMarks all = new DecimalMarks(stated, null, schema);
         boolean onlyPoints = !text.mayHaveComma();
-        text.survey(new RowBuilder(schema, text.options(), 0, all, null), () -> onlyPoints && all.showsPoint);
+        // A table's file may have no times.
+        OptionalLong anyTime = schema.ofTable() ? OptionalLong.of(0) : OptionalLong.empty();
+        text.survey(
+                new RowBuilder(schema, text.options(), 0, all, null).stamping(anyTime),
+                () -> onlyPoints && all.showsPoint);
         hasWhole = all.hasWhole;
         hasComma |= all.hasComma;
         showsPoint |= all.showsPoint;

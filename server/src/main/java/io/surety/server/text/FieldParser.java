@@ -43,7 +43,10 @@ final class FieldParser {
     @Nullable
     String parse(char[] text, int from, int to, ReadingBatch batch, int row, int column) {
         Form form = forms[column];
-        if (from == to) {
+        if (from == to && batch.schema().mayBeNull(column)) {
+            batch.setNull(row, column);
+            return null;
+        } else if (from == to) {
             return "is empty";
         } else if (form.kind == ColumnType.Kind.VARCHAR) {
             batch.strings(column)[row] = new String(text, from, to - from);

@@ -186,6 +186,8 @@ final class MappedJson {
         object.forEachEntry((name, value) -> {
             if (rows.column(name) != RowBuilder.IGNORED) {
                 fill(rows, rows.column(name), "its value", value);
+            } else {
+                rows.passOverField();
             }
         });
     }
@@ -195,6 +197,8 @@ final class MappedJson {
             char[] text = value.asString().toCharArray();
             int from = RowBuilder.skipSpaces(text, 0, text.length);
             rows.set(column, text, from, RowBuilder.trimSpaces(text, from, text.length));
+        } else if (value.isNull() && rows.mayBeNull(column)) {
+            rows.setNull(column);
         } else if (DeviceJson.flawOf(value) != null) {
             rows.refuse(column, source + " " + DeviceJson.flawOf(value));
         } else {

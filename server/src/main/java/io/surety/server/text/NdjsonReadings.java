@@ -137,7 +137,12 @@ final class NdjsonReadings implements TextReader {
         objectsOpened += token == JsonToken.START_OBJECT ? 1 : 0;
         if (token == JsonToken.PROPERTY_NAME) {
             column = depth == 1 ? columnOf(parser.currentName()) : RowBuilder.IGNORED;
+            if (column == RowBuilder.IGNORED) {
+                rows.passOverField();
+            }
             return;
+        } else if (token == JsonToken.VALUE_NULL && rows.mayBeNull(column)) {
+            rows.setNull(column);
         } else if (column != RowBuilder.IGNORED && (token.isNumeric() || token == JsonToken.VALUE_STRING)) {
             char[] text = parser.getStringCharacters();
             int offset = parser.getStringOffset();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class RowBuilder {
     private final DecimalMarks marks;
     private final RepeatedTimes.@Nullable Placer placer;
 
+    private OptionalLong stampMs = OptionalLong.empty();
     private ReadingBatch readings;
     private int[] rowOfReading;
     private long[] lineOfRow;
@@ -60,6 +62,7 @@ final class RowBuilder {
     private long begun;
     private int filled;
     private boolean open;
+    private boolean hasUnknownField;
     private @Nullable String problem;
     private int quotedValues;
     private long restarts;
@@ -131,7 +134,7 @@ final class RowBuilder {
 
     /** Another for the same stream and options, on which lines can be tried. */
     RowBuilder scratch() {
-        return new RowBuilder(schema, options, 0);
+        return new RowBuilder(schema, options, 0).stamping(stampMs);
     }
 
     /** Those of the row that has been begun; empty if it is invalid. */
@@ -168,6 +171,16 @@ final class RowBuilder {
         return constants[column] != null || (options.autoSequence() && column == schema.sequenceColumn());
     }
 
+    /** Gives a time to rows that have none. */
+    RowBuilder stamping(OptionalLong timeMs) {
+        stampMs = timeMs;
+        return this;
+    }
+
+    boolean stamps(int column) {
+        return column == timeColumn && stampMs.isPresent();
+    }
+
     int rows() {
         return rows;
     }
@@ -184,6 +197,7 @@ final class RowBuilder {
         rowOfReading[reading] = rows;
         problem = null;
         filled = 0;
+        hasUnknownField = false;
         if (keepText) {
             Arrays.fill(texts, "");
         }
@@ -211,6 +225,19 @@ final class RowBuilder {
         }
         filledIn[column] = begun;
         filled++;
+    }
+
+    boolean mayBeNull(int column) {
+        return column != IGNORED && schema.mayBeNull(column);
+    }
+
+    void setNull(int column) {
+        set(column, new char[0], 0, 0);
+    }
+
+    /** Notes a field that names no column. It may be a misspelt one, so no missing value is then taken for a null. */
+    void passOverField() {
+        hasUnknownField = true;
     }
 
     private void note(int column, char[] text, int from, int to, @Nullable String cause) {
@@ -281,7 +308,7 @@ final class RowBuilder {
     void end() {
         for (int column = 0; problem == null && filled < columnCount(); column++) {
             if (filledIn[column] != begun) {
-                refuse(column, "is missing");
+                fillMissing(column);
             }
         }
         String doubt = problem == null && placer != null
@@ -299,6 +326,18 @@ final class RowBuilder {
         }
         open = false;
         rows++;
+    }
+
+    private void fillMissing(int column) {
+        if (stamps(column)) {
+            readings.longs(column)[reading] = stampMs.getAsLong();
+        } else if (!mayBeNull(column)) {
+            refuse(column, "is missing");
+        } else if (hasUnknownField) {
+            refuse(column, "is missing beside a field that names no column; write null if it has no value");
+        } else {
+            setNull(column);
+        }
     }
 
     /** Drops the row that has been begun, if any. */

@@ -14,6 +14,7 @@ public final class TextSeries {
     private final List<Text> texts;
     private final Supplier<OptionalLong> wallClockMs;
     private @Nullable RepeatedTimes repeatedTimes;
+    private OptionalLong stampMs = OptionalLong.empty();
 
     /** @param wallClockMs empty unless the stream follows the wall clock */
     public TextSeries(StreamSchema schema, List<Text> texts, Supplier<OptionalLong> wallClockMs) {
@@ -22,11 +23,17 @@ public final class TextSeries {
         this.wallClockMs = wallClockMs;
     }
 
+    /** Gives a time to the rows of texts that have none. */
+    public void stampWith(long timeMs) {
+        stampMs = OptionalLong.of(timeMs);
+    }
+
     /** Reads one of the texts from an input, which the caller closes. */
     public TextReader open(int index, InputStream in) throws IOException {
         Text text = texts.get(index);
         DecimalMarks marks = new DecimalMarks(text.options().decimalMark(), text.live() ? null : text, schema);
-        return text.read(in, new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index)));
+        return text.read(
+                in, new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index)).stamping(stampMs));
     }
 
     private RepeatedTimes.@Nullable Placer placerOf(int index) {
