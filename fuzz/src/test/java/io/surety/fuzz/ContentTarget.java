@@ -22,6 +22,7 @@ import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.Tiles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +62,7 @@ final class ContentTarget {
         store.write(state);
         decoders.add(
                 List.of(state.toBytes()),
-                bytes -> new BlockStore(schema, () -> log, 0, 1).restore(new ByteReader(bytes), true));
+                bytes -> new BlockStore(schema, () -> log, 0, 1).restore(new ByteReader(bytes), BlockStore.Kinds.ALL));
         decoders.add(
                 List.of(Objects.requireNonNull(log.get(2)), Objects.requireNonNull(log.get(3))),
                 bytes -> readBlock(schema, bytes));
@@ -87,11 +88,14 @@ final class ContentTarget {
         SlideLog log = logWith(bytes);
         BlockStore store = new BlockStore(schema, () -> log, 0, 1);
         store.closeThrough(1);
-        for (Block block : List.of(store.readBetween(1, 1, 50), store.read(1))) {
-            block.keyIds();
-            block.column(schema.timeColumn());
-            block.column(3);
+        log.cutAfter(0);
+        log.append(new Span(0, 1, List.of(new Span.Item(1, bytes))));
+        for (Tiles tile = store.readTiles(1, 0, 1); tile.next(); ) {
+            tile.values(3);
         }
+        Block block = store.read(1);
+        block.keyIds();
+        block.column(schema.timeColumn());
     }
 
     private void addCounts() {

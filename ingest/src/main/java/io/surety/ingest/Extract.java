@@ -9,10 +9,9 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.Tiles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The readings that a range of keys has in the closed slides (after, through], as encoded batches. A large slide is shared
@@ -48,18 +47,18 @@ public record Extract(long after, int skipped, long through, boolean more, List<
             if (next <= limit) {
                 Block block = source.read(next);
                 scanned += block.size();
-                int[] ids = block.keyIds();
-                IntToLongFunction[] columns = columnsOf(source.schema(), block);
-                for (int row = 0; row < block.size(); row++) {
-                    if (!keys.contains(hashOf(source, ids[row])) || toSkip-- > 0) {
-                        continue;
+                for (Tiles tile = block.tiles(); through == next && tile.next(); ) {
+                    for (int row = 0; row < tile.size(); row++) {
+                        if (!keys.contains(hashOf(source, tile.keyIds()[row])) || toSkip-- > 0) {
+                            continue;
+                        }
+                        if (bytes >= mostBytes) {
+                            through = next - 1;
+                            break;
+                        }
+                        bytes += copyRow(source, tile, row, batch);
+                        flushAt(ReadingBatch.MAX_ROWS, batch, batches);
                     }
-                    if (bytes >= mostBytes) {
-                        through = next - 1;
-                        break;
-                    }
-                    bytes += copyRow(source, ids[row], columns, row, batch);
-                    flushAt(ReadingBatch.MAX_ROWS, batch, batches);
                 }
             }
         }
@@ -95,22 +94,16 @@ public record Extract(long after, int skipped, long through, boolean more, List<
         }
     }
 
-    /** Decoding whole columns would take several times the block's size. There is none for a key's columns. */
-    private static IntToLongFunction[] columnsOf(StreamSchema schema, Block block) {
-        return IntStream.range(0, schema.columns().size())
-                .mapToObj(column -> schema.keyColumns().contains(column) ? null : block.inOrder(column))
-                .toArray(IntToLongFunction[]::new);
-    }
-
     /** Returns about how many bytes the row takes. */
-    private static int copyRow(BlockSource source, int keyId, IntToLongFunction[] columns, int row, ReadingBatch into) {
+    private static int copyRow(BlockSource source, Tiles tile, int row, ReadingBatch into) {
+        int keyId = tile.keyIds()[row];
         StreamSchema schema = source.schema();
         int added = into.addRow();
         int bytes = Long.BYTES * schema.columns().size();
         for (int column = 0; column < schema.columns().size(); column++) {
             int keyPosition = schema.keyColumns().indexOf(column);
             if (keyPosition < 0) {
-                into.longs(column)[added] = columns[column].applyAsLong(row);
+                into.longs(column)[added] = tile.values(column)[row];
             } else if (isText(schema, keyPosition)) {
                 into.strings(column)[added] = source.keys().stringPart(keyId, keyPosition);
                 bytes += into.strings(column)[added].length();

@@ -28,7 +28,7 @@ final class Footprint {
 
     /**
      * Caches first give up what there is no room for. Open readings count at their full price, which includes what
-     * searching and sorting them will take.
+     * searching and sealing them will take.
      */
     long bytes(long openReadings) {
         active |= openReadings != lastOpenReadings;

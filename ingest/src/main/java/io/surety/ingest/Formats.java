@@ -3,6 +3,7 @@ package io.surety.ingest;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,9 @@ final class Formats {
 
     /** The first in which slides that are not held go to disk too, and the oldest have their {@link Headway}. */
     static final int ANY_SPILLS = 6;
+
+    /** The first whose open readings sit at their keys' ids, and whose imports come in the order of those. */
+    static final int TILES = 6;
 
     /** The first with {@link RefusedRows}. */
     static final int REFUSED_ROWS = 6;
@@ -77,6 +81,13 @@ final class Formats {
                         version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null,
                         version >= SETTLED_TERMS && in.getBoolean(),
                         version < SETTLED_TERMS ? 0 : in.getCount(Integer.MAX_VALUE)));
+    }
+
+    static BlockStore.Kinds openKindsIn(int version) {
+        if (version >= TILES) {
+            return BlockStore.Kinds.ALL;
+        }
+        return version > OLDEST_VERSION ? BlockStore.Kinds.LISTED_AND_PACKED : BlockStore.Kinds.LISTED;
     }
 
     /** Of an entry or a snapshot. */

@@ -20,6 +20,9 @@ final class Judge {
 
     private static final int CURSORS = 64;
 
+    /** So many rows stay in the processor's cache from one pass over them to the next. */
+    private static final int CACHED_ROWS = 4096;
+
     /** Well past the time for which TCP and proxies keep trying. */
     private static final long LONGEST_HOLD_UP_MS = 3_600_000;
 
@@ -135,8 +138,9 @@ final class Judge {
         boolean findsAll = numbered.hasManyStrangers();
         IntArrayList rows = new IntArrayList();
         List<Finding> findings = new ArrayList<>();
-        for (int from = 0; from < batch.size(); from += HashKeyTable.LOOKUP_ROWS) {
-            int count = Math.min(HashKeyTable.LOOKUP_ROWS, batch.size() - from);
+        int stepRows = findsAll ? HashKeyTable.LOOKUP_ROWS : CACHED_ROWS;
+        for (int from = 0; from < batch.size(); from += stepRows) {
+            int count = Math.min(stepRows, batch.size() - from);
             if (findsAll) {
                 keys.findAll(batch, from, count, ids);
             }

@@ -6,10 +6,9 @@ import io.surety.protocol.Verdict;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
-import io.surety.storage.block.SlideReadings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +82,13 @@ final class LateRows {
         // The floor starts at the origin. Before a child's, its parent may have saved readings.
         boolean forgotten = slide <= machine.forgottenThrough(clockMs)
                 || (slide <= store.floor() && slide > machine.spec().streamOrigin());
-        BitSet suspects = findSuspects(from, next, forgotten);
-        SlideReadings saved = suspects.isEmpty() ? null : store.search(slide, suspects);
+        int[] suspects = findSuspects(from, next, forgotten);
+        @Nullable Verdict[] found = new Verdict[next - from];
+        if (suspects.length > 0) {
+            store.search(slide, readings, suspects, ids, (verdict, row) -> found[row - from] = verdict);
+        }
         for (int row = from; row < next; row++) {
-            Verdict verdict = lookUp(row, saved);
+            Verdict verdict = verdictOf(row, found[row - from]);
             String detail = switch (verdict) {
                 case LATE -> lateDetail(slide, forgotten);
                 case CONFLICT -> details.conflict;
@@ -105,10 +107,10 @@ final class LateRows {
         return misdated ? details.beforeStart((slide - 1) * 1000) : details.forgotten;
     }
 
-    /** Finds the rows' ids, and returns those of the keys that may have these readings already. */
-    private BitSet findSuspects(int from, int to, boolean forgotten) {
+    /** Finds the rows' ids, and returns the rows that may have been saved already. */
+    private int[] findSuspects(int from, int to, boolean forgotten) {
         HashKeyTable keys = machine.store().keys();
-        BitSet suspects = new BitSet();
+        IntArrayList suspects = new IntArrayList();
         for (int row = from; row < to; row++) {
             if ((row - from) % HashKeyTable.LOOKUP_ROWS == 0) {
                 keys.findAll(readings, row, Math.min(HashKeyTable.LOOKUP_ROWS, to - row), ids);
@@ -116,17 +118,16 @@ final class LateRows {
             if (!forgotten
                     && ids[row] != HashKeyTable.ABSENT
                     && !keys.isAfterNewest(ids[row], timesMs[row], readings.sequenceOf(row))) {
-                suspects.set(ids[row]);
+                suspects.add(row);
             }
         }
-        return suspects;
+        return suspects.toIntArray();
     }
 
-    private Verdict lookUp(int row, @Nullable SlideReadings saved) {
+    private Verdict verdictOf(int row, @Nullable Verdict earlier) {
         if (ids[row] == HashKeyTable.ABSENT) {
             return machine.spec().keys().contains(readings.hashOf(row)) ? Verdict.LATE : Verdict.INVALID;
         }
-        Verdict earlier = saved == null ? null : saved.compare(ids[row], readings, row);
         return earlier == null ? Verdict.LATE : earlier;
     }
 }

@@ -227,6 +227,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         unpackedInEntry = 0;
         closesInEntry = 0;
         holds.follow(entry.version());
+        followTiles(entry.version() >= Formats.TILES);
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         followTerms(entry, endMs);
@@ -323,7 +324,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         cutoffs.restore(in, version, allowances.terms(), clockMs);
         holds.restore(in, version, closedThrough);
         loans.restore(in, version);
-        store.restore(in, version > Formats.OLDEST_VERSION);
+        store.restore(in, Formats.openKindsIn(version));
         if (version < Formats.SPILLS) {
             spills.clear();
         } else {
@@ -366,6 +367,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (heldNothing && outage != null && !cutoffs.oldRules() && holds.old() != null) {
             oldHolds().outageAdded(outage, endMs);
         }
+    }
+
+    /** A slide that was imported in part came in the order of its values, so it must begin again in that of its keys. */
+    private void followTiles(boolean tiled) {
+        if (tiled && !store.isPlacing() && store.closedThrough() < tenure.after()) {
+            store.discard(store.closedThrough() + 1);
+            judge.recount();
+        }
+        store.setPlacing(tiled);
     }
 
     private OldHolds oldHolds() {

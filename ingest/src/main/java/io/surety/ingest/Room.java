@@ -116,14 +116,14 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
         return weight > Math.min(spillRoom / 4 * 3, openReadings / 8 * 7);
     }
 
-    /** A second is sorted, encoded and searched whole, which takes several times its own size. */
+    /** A second is sealed, counted and searched whole, which takes several times its own size. */
     static long readingsOfOneSecond(long openReadings) {
         return openReadings / 4;
     }
 
     /**
-     * A stamp, an index entry and a long for each other column, in arrays that may be a third empty. A quarter of the
-     * readings may also be in the sorter and, decoded, in two caches.
+     * A stamp, an index entry and a long for each other column, in arrays that may be half empty. A quarter of the
+     * readings may also be being sealed and counted.
      */
     public static int bytesPerOpenReading(StreamSchema schema) {
         return 32 + 16 * otherColumns(schema);

@@ -5,7 +5,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.HashKeyTable;
-import io.surety.storage.block.SlideReadings;
+import io.surety.storage.block.ListedRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Map;
@@ -57,7 +57,7 @@ final class SpillSearch {
         if (wanted.isEmpty()) {
             return;
         }
-        SlideReadings saved = machine.spills().search(slide, wanted);
+        ListedRows saved = machine.spills().search(slide, wanted);
         for (int index = 0; index < rows.length; index++) {
             Verdict verdict = ids[index] == HashKeyTable.ABSENT ? null : saved.compare(ids[index], batch, rows[index]);
             if (verdict != null) {

@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.Tiles;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -24,11 +25,14 @@ public record Traffic(long readings, long heaviestKey) {
             Block block = source.read(slide);
             readings += block.size();
             int stride = Math.ceilDiv(block.size(), SAMPLES_PER_SLIDE);
-            for (int row = 0; row < block.size(); row += stride) {
-                byHash.merge(
-                        Extract.hashOf(source, block.keyIds()[row]),
-                        (long) Math.min(stride, block.size() - row),
-                        Long::sum);
+            Tiles tile = block.tiles();
+            for (int before = 0, row = 0; tile.next(); before += tile.size()) {
+                for (; row < before + tile.size(); row += stride) {
+                    byHash.merge(
+                            Extract.hashOf(source, tile.keyIds()[row - before]),
+                            (long) Math.min(stride, block.size() - row),
+                            Long::sum);
+                }
             }
         }
         return new Traffic(readings / SLIDES, byHash.values().stream().reduce(0L, Math::max) / SLIDES);

@@ -1,10 +1,11 @@
 package io.surety.ingest;
 
+import io.surety.kernels.WarmUp;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.SlideLog;
-import io.surety.storage.block.Block;
+import io.surety.storage.block.Tiles;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Profile;
 import io.surety.workload.Trace;
@@ -54,19 +55,20 @@ final class IngestBenchmark implements Partition.Listener {
 
     /** Arguments: a profile; ordered, shuffled or resent (shuffled, with the last batch of each second sent twice); the plug count. */
     public static void main(String[] args) {
+        WarmUp.inBackground();
         new IngestBenchmark(Profile.valueOf(args[0].toUpperCase(Locale.ROOT)), args[1], Integer.parseInt(args[2]))
                 .run();
     }
 
     private void run() {
-        double[][] samples = new double[5][SECONDS];
+        double[][] samples = new double[4][SECONDS];
         long readings = 0;
         for (int second = 0; second < SECONDS; second++) {
             ReadingBatch fleet = new ReadingBatch(SCHEMA, trace.plugCount());
             trace.addReadings(START + second, 0, trace.plugCount(), fleet);
             readings += fleet.size();
             samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
-            samples[4][second] = (double) numberingNs / fleet.size();
+            samples[3][second] = (double) numberingNs / fleet.size();
             byte[] close = new Entry(
                             Formats.VERSION,
                             List.of(),
@@ -80,14 +82,13 @@ final class IngestBenchmark implements Partition.Listener {
             samples[1][second] =
                     (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
             if (second > 20) {
-                samples[2][second] = (double) read(START + second - 15, Long.MIN_VALUE, Long.MAX_VALUE) / fleet.size();
-                samples[3][second] = read(START + second - 20, 20_000, 22_000) / 1000.0 / PARTITIONS;
+                samples[2][second] = (double) read(START + second - 15) / fleet.size();
             }
         }
         long last = START + SECONDS - 10;
         System.out.printf(
-                "number %.1f ns, judge %.1f ns, close %.1f ns, read %.1f ns, batch %.2f B, log %.2f B, block %.2f B a reading; a range %.1f us%n",
-                median(samples[4]),
+                "number %.1f ns, judge %.1f ns, close %.1f ns, read %.1f ns, batch %.2f B, log %.2f B, block %.2f B a reading%n",
+                median(samples[3]),
                 median(samples[0]),
                 median(samples[1]),
                 median(samples[2]),
@@ -96,8 +97,7 @@ final class IngestBenchmark implements Partition.Listener {
                 logs.stream().mapToDouble(log -> log.get(last).length).sum()
                         / machines.stream()
                                 .mapToInt(machine -> machine.store().read(last).size())
-                                .sum(),
-                median(samples[3]));
+                                .sum());
     }
 
     /** Each round has one entry for each partition, so that they take turns in the caches as they do on a node. */
@@ -149,12 +149,13 @@ final class IngestBenchmark implements Partition.Listener {
         return THREADS.getCurrentThreadCpuTime() - startNs;
     }
 
-    private long read(long slide, long low, long high) {
+    private long read(long slide) {
         long startNs = THREADS.getCurrentThreadCpuTime();
         for (PartitionMachine machine : machines) {
-            Block block = machine.store().readBetween(slide, low, high);
-            if (block.keyIds().length < block.column(PlugStream.LOAD).length) {
-                throw new IllegalStateException("columns differ in length");
+            for (Tiles tile = machine.store().readTiles(slide, 0, Integer.MAX_VALUE); tile.next(); ) {
+                if (Math.min(tile.keyIds().length, tile.values(PlugStream.LOAD).length) < tile.size()) {
+                    throw new IllegalStateException("a column is too short");
+                }
             }
         }
         return THREADS.getCurrentThreadCpuTime() - startNs;

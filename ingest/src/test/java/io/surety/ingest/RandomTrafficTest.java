@@ -155,7 +155,7 @@ class RandomTrafficTest {
                 for (long slide = blocks.nextBlock(checkedThrough);
                         slide != Long.MAX_VALUE;
                         slide = blocks.nextBlock(slide)) {
-                    Block block = random.nextBoolean() ? blocks.read(slide) : blocks.readBetween(slide, -1, 1);
+                    Block block = blocks.read(slide);
                     for (int row = 0; row < block.size(); row++) {
                         List<Object> cells = cellsOf(blocks, block, row);
                         assertThat(stored.put(identityOf(cells), valuesOf(cells)))

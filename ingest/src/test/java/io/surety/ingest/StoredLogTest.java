@@ -89,6 +89,38 @@ class StoredLogTest {
         assertThat(reply.statements()).extracting(LoanReply.Statement::slide).containsExactly(closed + 1);
     }
 
+    /** That build sent a slide's readings by value, so as many of them by key are not the same ones. */
+    @Test
+    void aSlideThatWasImportedInPartBeginsAgainAfterTheUpgrade() throws IOException {
+        TestStream stream = new TestStream(1, TestStream.PLUGS, 1);
+        long origin = stream.specs.getFirst().origin();
+        PartitionSpec spec = new PartitionSpec(TestStream.PLUGS, 1, HashRange.ALL, origin, origin, true);
+        SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
+        PartitionMachine child = new PartitionMachine(spec, () -> log, TestSpills::unwanted, stream, 0);
+        child.apply(
+                0,
+                Base64.getDecoder()
+                        .decode(linesOf("format-5-child.log").getFirst().split(" ", 2)[0]));
+        long after = child.store().closedThrough();
+        ReadingBatch part = TestStream.plugs(new long[] {after * 1000, 1, 1, 1});
+        child.store().addAll(part);
+        child.restore(child.state());
+
+        child.apply(1, entryOf(new Command.Import(new Extract(after, 1, after + 1, false, List.of()))));
+        assertThat(child.store().closedThrough()).isEqualTo(after);
+        assertThat(child.store().rowsIn(after + 1)).isZero();
+
+        child.apply(2, entryOf(new Command.Import(new Extract(after, 0, after, true, List.of(part.encode())))));
+        child.restore(child.state());
+        child.apply(3, entryOf(new Command.Import(new Extract(after, 1, after + 1, false, List.of()))));
+        assertThat(child.store().sizeOf(after + 1)).isOne();
+    }
+
+    private static byte[] entryOf(Command command) {
+        return new Entry(Formats.VERSION, List.of(), false, Room.MOST, List.of(command), 0, 0, Long.MAX_VALUE)
+                .encode(0);
+    }
+
     /** With the entries that have a manual clock, which is a minute behind the wall's. */
     private static TestStream backfilled() throws IOException {
         TestStream stream = new TestStream(1, TestStream.PLUGS, 1);

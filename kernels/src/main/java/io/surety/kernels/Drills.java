@@ -18,11 +18,13 @@ final class Drills {
     private final long[] answers;
     private final long[] marks;
     private final byte[] bytes;
+    private final int[] halves;
 
     Drills(long seed, int mostValues) {
         this.mostValues = mostValues;
         random = new Random(seed);
         values = new long[mostValues + Kernels.SPARE_LONGS];
+        halves = new int[values.length];
         answers = new long[values.length];
         marks = new long[wordsOf(mostValues)];
         bytes = new byte[(mostValues + 1) * Long.BYTES + Kernels.SPARE_BYTES];
@@ -32,6 +34,10 @@ final class Drills {
         return List.of(
                 new Drill("extremes", this::extremes),
                 new Drill("markOthers", this::markOthers),
+                new Drill("endOfConsecutive", this::endOfConsecutive),
+                new Drill("raiseWhileWithin", this::raiseWhileWithin),
+                new Drill("markNonZero", this::markNonZero),
+                new Drill("narrow", this::narrow),
                 new Drill("compress", this::compress),
                 new Drill("expand", this::expand),
                 new Drill("unpack", this::unpack));
@@ -46,6 +52,44 @@ final class Drills {
     private long markOthers(Kernels kernels) {
         int count = drawValues();
         return kernels.markOthers(values, count, values[0], marks) + digest(marks, wordsOf(count));
+    }
+
+    private long endOfConsecutive(Kernels kernels) {
+        int count = random.nextInt(mostValues + 1);
+        int gap = random.nextInt(mostValues);
+        for (int i = 0; i < count; i++) {
+            halves[i] = i == gap ? 0 : count + i;
+        }
+        return kernels.endOfConsecutive(halves, random.nextInt(count + 1), count);
+    }
+
+    private long raiseWhileWithin(Kernels kernels) {
+        int count = random.nextInt(mostValues + 1);
+        int from = random.nextInt(count + 1);
+        for (int i = 0; i < count; i++) {
+            values[i] = 10L + i % 7;
+            answers[i] = 0;
+        }
+        values[random.nextInt(mostValues)] = random.nextInt(8, 19);
+        answers[random.nextInt(mostValues)] = random.nextInt(8, 19);
+        return kernels.raiseWhileWithin(values, from, count, 10, 16, answers, from / 2) + digest(answers, count);
+    }
+
+    private long markNonZero(Kernels kernels) {
+        int count = drawValues();
+        for (int i = 0; i < count; i++) {
+            bytes[3 + i] = (byte) (values[i] << (count % Byte.SIZE));
+        }
+        return kernels.markNonZero(bytes, 3, count, marks) + digest(marks, wordsOf(count));
+    }
+
+    private long narrow(Kernels kernels) {
+        int count = drawValues();
+        int from = random.nextInt(count + 1);
+        values[random.nextInt(mostValues)] = Integer.MAX_VALUE + 1L;
+        boolean fit = kernels.narrow(values, from, count, random.nextInt(2), halves, 0);
+        kernels.widen(halves, answers, count - from);
+        return digest(answers, count - from) + (fit ? 1 : 0);
     }
 
     private long compress(Kernels kernels) {

@@ -21,6 +21,9 @@ public sealed class Kernels permits VectorKernels {
     /** A wider value would not always lie within eight bytes. */
     private static final int WIDEST_PACKED = 56;
 
+    private static final long LOW_SEVENS = 0x7F7F7F7F7F7F7F7FL;
+    private static final long GATHER_TOP_BITS = 0x0002040810204081L;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static volatile Kernels best = SCALAR;
@@ -87,6 +90,27 @@ public sealed class Kernels permits VectorKernels {
         return marked;
     }
 
+    /** As {@link #markOthers}, for the bytes from {@code at} on that are not 0. */
+    public int markNonZero(byte[] bytes, int at, int count, long[] marks) {
+        return markNonZeroFrom(0, bytes, at, count, marks);
+    }
+
+    static int markNonZeroFrom(int from, byte[] bytes, int at, int count, long[] marks) {
+        int marked = 0;
+        for (int first = from; first < count; first += Long.SIZE) {
+            int places = Math.min(Long.SIZE, count - first);
+            long word = 0;
+            for (int i = 0; i < places; i += Long.BYTES) {
+                long eight = wordAt(bytes, at + first + i);
+                long topBits = (((eight & LOW_SEVENS) + LOW_SEVENS) | eight) & ~LOW_SEVENS;
+                word |= (topBits * GATHER_TOP_BITS) >>> 56 << i;
+            }
+            marks[first >>> 6] = word & maskOf(places);
+            marked += Long.bitCount(word & maskOf(places));
+        }
+        return marked;
+    }
+
     /**
      * Copies the marked values to the front of another array, with {@link #SPARE_LONGS}, or of the same. Returns how many.
      * Nothing from {@code count} on is marked.
@@ -118,6 +142,47 @@ public sealed class Kernels permits VectorKernels {
             for (long word = marks[first >>> 6]; word != 0; word &= word - 1) {
                 into[first + Long.numberOfTrailingZeros(word)] = values[taken++];
             }
+        }
+    }
+
+    /** The first index past {@code from} whose id is not one more than the last, or {@code to}. */
+    public int endOfConsecutive(int[] ids, int from, int to) {
+        int i = from + 1;
+        while (i < to && ids[i] == ids[i - 1] + 1) {
+            i++;
+        }
+        return Math.min(i, to);
+    }
+
+    /**
+     * Copies values[from, to) to {@code into[at...]} for as long as each lies in [least, greatest] and is above the one that it
+     * replaces. Returns the index of the first that it left.
+     */
+    public int raiseWhileWithin(long[] values, int from, int to, long least, long greatest, long[] into, int at) {
+        for (int i = from; i < to; i++) {
+            long value = values[i];
+            if (value < least || value > greatest || value <= into[at + i - from]) {
+                return i;
+            }
+            into[at + i - from] = value;
+        }
+        return to;
+    }
+
+    /** Copies the low halves of values[from, to), less a base, and says whether all of those fit an int. */
+    public boolean narrow(long[] values, int from, int to, long base, int[] into, int at) {
+        long lost = 0;
+        for (int i = from; i < to; i++) {
+            long value = values[i] - base;
+            into[at + i - from] = (int) value;
+            lost |= value - Integer.MIN_VALUE;
+        }
+        return lost >>> Integer.SIZE == 0;
+    }
+
+    public void widen(int[] values, long[] into, int count) {
+        for (int i = 0; i < count; i++) {
+            into[i] = values[i];
         }
     }
 

@@ -1,9 +1,13 @@
 package io.surety.kernels;
 
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.L2I;
+import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.OR;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -20,6 +24,7 @@ final class VectorKernels extends Kernels {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final int LANES = LONGS.length();
+    private static final VectorSpecies<Integer> HALF_INTS = LANES == 8 ? IntVector.SPECIES_256 : IntVector.SPECIES_128;
 
     private static final Lanes PACKING = new Lanes(LANES);
 
@@ -68,6 +73,26 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
+    public int markNonZero(byte[] bytes, int at, int count, long[] marks) {
+        int whole = count & -Long.SIZE;
+        int marked = 0;
+        for (int i = 0; i < whole; i += Long.SIZE) {
+            long word = ByteVector.fromArray(BYTES, bytes, at + i)
+                    .compare(NE, (byte) 0)
+                    .toLong();
+            if (LANES == 4) {
+                word |= ByteVector.fromArray(BYTES, bytes, at + i + 32)
+                                .compare(NE, (byte) 0)
+                                .toLong()
+                        << 32;
+            }
+            marks[i >>> 6] = word;
+            marked += Long.bitCount(word);
+        }
+        return marked + markNonZeroFrom(whole, bytes, at, count, marks);
+    }
+
+    @Override
     public int compress(long[] values, int count, long[] marks, long[] into) {
         int whole = count & -Long.SIZE;
         int kept = 0;
@@ -95,6 +120,49 @@ final class VectorKernels extends Kernels {
             taken += Long.bitCount(bits);
         }
         expandFrom(whole, taken, values, marks, common, into, count);
+    }
+
+    @Override
+    public int endOfConsecutive(int[] ids, int from, int to) {
+        int i = from;
+        while (i < to - INTS.length()
+                && IntVector.fromArray(INTS, ids, i)
+                        .add(1)
+                        .eq(IntVector.fromArray(INTS, ids, i + 1))
+                        .allTrue()) {
+            i += INTS.length();
+        }
+        return super.endOfConsecutive(ids, i, to);
+    }
+
+    @Override
+    public int raiseWhileWithin(long[] values, int from, int to, long least, long greatest, long[] into, int at) {
+        int i = from;
+        for (; i <= to - LANES; i += LANES) {
+            LongVector next = LongVector.fromArray(LONGS, values, i);
+            LongVector old = LongVector.fromArray(LONGS, into, at + i - from);
+            if (next.lt(least)
+                    .or(next.compare(GT, greatest))
+                    .or(next.compare(LE, old))
+                    .anyTrue()) {
+                break;
+            }
+            next.intoArray(into, at + i - from);
+        }
+        return super.raiseWhileWithin(values, i, to, least, greatest, into, at + i - from);
+    }
+
+    @Override
+    public boolean narrow(long[] values, int from, int to, long base, int[] into, int at) {
+        LongVector lost = LongVector.zero(LONGS);
+        int i = from;
+        for (; i <= to - LANES; i += LANES) {
+            LongVector next = LongVector.fromArray(LONGS, values, i).sub(base);
+            ((IntVector) next.convertShape(L2I, HALF_INTS, 0)).intoArray(into, at + i - from);
+            lost = lost.or(next.sub(Integer.MIN_VALUE));
+        }
+        boolean restFit = super.narrow(values, i, to, base, into, at + i - from);
+        return lost.reduceLanes(OR) >>> Integer.SIZE == 0 && restFit;
     }
 
     @Override

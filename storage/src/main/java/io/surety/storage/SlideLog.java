@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
  * is found damaged becomes a hole, which a peer's copy can fill. Used from one loop.
  */
 public final class SlideLog implements AutoCloseable {
+    /** A value is checked, and so read, in parts of this size. */
+    public static final int CHUNK_BYTES = Records.CHUNK_BYTES;
+
     private static final Logger LOG = LoggerFactory.getLogger(SlideLog.class);
     private static final int STEP_BYTES = 1 << 20;
 

@@ -118,7 +118,7 @@ final class BlockCounter {
         return pieces;
     }
 
-    /** Sorts and counts an open slide in full, which spares doing so at its close unless more readings come. */
+    /** Seals and counts an open slide in full, which spares doing so at its close unless more readings come. */
     void countAhead(CountsEntry counts, long openSlide) {
         dropOpenUnless(counts, openSlide, counted -> counted.readings == partition.readingsIn(openSlide));
         try {
@@ -139,7 +139,7 @@ final class BlockCounter {
         return null;
     }
 
-    /** Counting an open slide means sorting it, which a few stragglers are not worth. */
+    /** Counting an open slide means sealing it, which a few stragglers are not worth. */
     private boolean hasOutgrown(long openSlide, long countedReadings) {
         int readings = partition.readingsIn(openSlide);
         return readings - readings / RECOUNT_AT_ONE_IN > countedReadings;
@@ -178,7 +178,12 @@ final class BlockCounter {
                 counted = new Counted(
                         block.size(),
                         guardOf(counts)
-                                .answer(() -> SlideCounts.of(counts.measure(), source.schema(), block, source.keys())));
+                                .answer(() -> SlideCounts.of(
+                                        counts.measure(),
+                                        source.schema(),
+                                        block,
+                                        source.keys(),
+                                        blocks.log().buffers())));
             }
             trimCache();
             cache.put(key, counted);

@@ -17,8 +17,8 @@ final class RunCounter {
         writer.addFailures(failures);
     }
 
-    void add(long[] values, int size) {
-        for (int from = 0, to; from < size; from = to) {
+    void add(long[] values, int start, int end) {
+        for (int from = start, to; from < end; from = to) {
             if (values[from] < lastValue) {
                 throw notSorted();
             }
@@ -27,9 +27,17 @@ final class RunCounter {
                 endBucket();
                 bucket = next;
             }
-            to = Pairs.firstAboveNearby(values, Buckets.highest(bucket), from + 1, size);
+            to = Pairs.firstAboveNearby(values, Buckets.highest(bucket), from + 1, end);
             countRuns(values, from, to);
             lastValue = values[to - 1];
+        }
+    }
+
+    /** Takes the pairs of a whole bucket past those so far, if it has any, and leaves their buffer empty. */
+    void addBucket(int next, Pairs counted) {
+        if (counted.size > 0) {
+            endBucket();
+            writer.drain(next, counted);
         }
     }
 

@@ -1,10 +1,15 @@
 package io.surety.operators.counts;
 
+import io.surety.operators.expression.Readings;
+import io.surety.operators.expression.Vector;
+import io.surety.platform.Buffers;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
+import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.KeyTable;
+import io.surety.storage.block.Tiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,17 +18,51 @@ public final class SlideCounts {
     private SlideCounts() {}
 
     /** Counts a block. Readings whose measure cannot be computed, as on overflow, are counted as failures. */
-    public static byte @Nullable [] of(Measure measure, StreamSchema schema, Block block, KeyTable keys) {
+    public static byte @Nullable [] of(
+            Measure measure, StreamSchema schema, Block block, KeyTable keys, Buffers buffers) {
         if (measure.equals(Measure.EVERY_READING)) {
             return ofZeros(block.size());
         }
-        if (measure.filter() == null && MeasuredValues.isInBlockOrder(measure, schema)) {
-            RunCounter counter = new RunCounter(block.size(), 0);
-            block.forEachPiece(schema.valueColumns().getFirst(), counter::add);
-            return counter.finish();
+        ValueCounter counter = buffers.of(ValueCounter.class, ValueCounter::new);
+        counter.start(block.size());
+        long failures = 0;
+        int column = plainColumnOf(measure, schema);
+        for (Tiles tile = block.tiles(); tile.next(); ) {
+            if (column >= 0) {
+                tile.valuesLessZeros(column, (values, count) -> {
+                    counter.add(values, count);
+                    counter.addZeros(tile.size() - count);
+                });
+            } else {
+                failures += count(new Readings(schema, tile, keys).measure(measure, null), counter);
+            }
         }
-        MeasuredValues measured = MeasuredValues.of(measure, schema, block, keys);
-        return ofSorted(measured.sorted(), measured.size(), measured.failures());
+        return counter.finish(failures);
+    }
+
+    /** The block's column that a measure is, or -1. */
+    private static int plainColumnOf(Measure measure, StreamSchema schema) {
+        return measure.filter() == null
+                        && measure.value() instanceof Expression.Input input
+                        && !schema.keyColumns().contains(input.index())
+                ? input.index()
+                : -1;
+    }
+
+    /** Returns how many readings failed. */
+    private static int count(Vector measured, ValueCounter counter) {
+        long[] values = new long[measured.size()];
+        int size = 0;
+        int failures = 0;
+        for (int row = 0; row < values.length; row++) {
+            if (measured.hasValue(row)) {
+                values[size++] = measured.numbers()[row];
+            } else if (measured.failure(row) != null) {
+                failures++;
+            }
+        }
+        counter.add(values, size);
+        return failures;
     }
 
     /** A measure with no value counts its readings as zeros. */
@@ -41,7 +80,7 @@ public final class SlideCounts {
     /** Counts the first {@code size} values, which are in ascending order. */
     public static byte @Nullable [] ofSorted(long[] values, int size, long failures) {
         RunCounter counter = new RunCounter(size, failures);
-        counter.add(values, size);
+        counter.add(values, 0, size);
         return counter.finish();
     }
 

@@ -78,7 +78,7 @@ final class BlockWindow {
         this.origin = origin;
         this.grouping = grouping;
         this.touched = touched;
-        sortColumn = blocks.schema().valueColumns().stream().findFirst().orElse(-1);
+        sortColumn = -1;
         failuresByValueGroup =
                 plan.valueGroups().stream().map(_ -> new GroupFailures()).toList();
         expiredThrough = origin;
@@ -205,7 +205,6 @@ final class BlockWindow {
 
     /** Lets an accumulator of a measure read the window again. */
     WindowReadings readingsOf(Measure measure) {
-        boolean sorted = isSorted(measure);
         return new WindowReadings() {
             @Override
             public long nextBlock(long after) {
@@ -214,8 +213,7 @@ final class BlockWindow {
 
             @Override
             public GroupedValues between(long slide, long low, long high, Slice slice) {
-                boolean whole = !sorted || (low == Long.MIN_VALUE && high == Long.MAX_VALUE);
-                Block block = whole ? blocks.read(slide) : blocks.readBetween(slide, low, high);
+                Block block = blocks.read(slide);
                 slice.spend(WORK_PER_READ + (long) block.size());
                 Vector values = evaluate(measure, block, slice);
                 int[] groups = grouping.groupsOf(block, valueGroups(block, slice), 0);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.platform.Buffers;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.plan.Expression;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,9 +89,31 @@ class SlideCountsTest {
             RunCounter counter = new RunCounter(0, 0);
             for (int from = 0, to; from < values.length; from = to) {
                 to = Math.min(values.length, from + random.nextInt(2 << random.nextInt(9)));
-                counter.add(Arrays.copyOfRange(values, from, to + 1), to - from);
+                counter.add(values, from, to);
             }
             assertThat(counter.finish()).as("seed %d", seed).isEqualTo(SlideCounts.ofSorted(values, values.length, 0));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(ValueMix.class)
+    void aBlockCountsAsItsSortedValuesDo(ValueMix mix) {
+        SplittableRandom random = new SplittableRandom(1);
+        Buffers buffers = new Buffers();
+        for (int size : new int[] {1, 30_000, 7, 300, 5_000}) {
+            long[] values = new long[size];
+            // Zeros, a few values that fill their counters, and those around the last counter are among them.
+            Arrays.setAll(values, _ -> switch (random.nextInt(6)) {
+                case 0 -> 0;
+                case 1 -> 5_000 + random.nextInt(20);
+                case 2 -> random.nextInt(-size, 9 * size);
+                default -> mix.next(random, 1);
+            });
+            Block block = blockOf(IntStream.range(0, size).toArray(), values, values);
+            Arrays.sort(values);
+            Measure measure = new Measure(new Expression.Input(3, NUMBER), null);
+            assertThat(SlideCounts.of(measure, SCHEMA, block, new FourReadings(), buffers))
+                    .isEqualTo(SlideCounts.ofSorted(values, size, 0));
         }
     }
 
@@ -150,7 +175,7 @@ class SlideCountsTest {
 
     private static byte[] count(Expression value, Expression filter) {
         FourReadings readings = new FourReadings();
-        return SlideCounts.of(new Measure(value, filter), SCHEMA, readings, readings);
+        return SlideCounts.of(new Measure(value, filter), SCHEMA, readings.block, readings, new Buffers());
     }
 
     static BigInteger sum(long[] values) {
@@ -175,22 +200,16 @@ class SlideCountsTest {
         return values;
     }
 
-    /** Its arrays are longer than the block, as shared ones may be. */
-    private static final class FourReadings implements Block, KeyTable {
-        @Override
-        public int size() {
-            return 4;
-        }
+    private static Block blockOf(int[] ids, long[] first, long[] second) {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, ids.length);
+        batch.resize(ids.length);
+        System.arraycopy(first, 0, batch.longs(2), 0, ids.length);
+        System.arraycopy(second, 0, batch.longs(3), 0, ids.length);
+        return Block.of(1, batch, ids);
+    }
 
-        @Override
-        public int[] keyIds() {
-            return new int[] {3, 1, 0, 2, 0};
-        }
-
-        @Override
-        public long[] column(int column) {
-            return column == 2 ? new long[] {-4, 6, 6, 900, 1} : new long[] {2, 0, 3, -3, 1};
-        }
+    private static final class FourReadings implements KeyTable {
+        final Block block = blockOf(new int[] {3, 1, 0, 2}, new long[] {-4, 6, 6, 900}, new long[] {2, 0, 3, -3});
 
         @Override
         public int idLimit() {

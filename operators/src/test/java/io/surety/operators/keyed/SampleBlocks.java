@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.Block;
@@ -93,16 +94,15 @@ final class SampleBlocks implements BlockSource, KeyTable {
     @Override
     public Block read(long slide) {
         check(slide);
-        return block(slide, 0, slides.get(slide).size());
-    }
-
-    @Override
-    public Block readBetween(long slide, long low, long high) {
-        check(slide);
-        List<Sample> samples = slides.get(slide);
-        int from = (int) samples.stream().filter(sample -> sample.load() < low).count();
-        int to = (int) samples.stream().filter(sample -> sample.load() <= high).count();
-        return block(slide, Math.max(0, from - random.nextInt(3)), Math.min(samples.size(), to + random.nextInt(3)));
+        ReadingBatch batch = new ReadingBatch(Sample.SCHEMA, 0);
+        for (Sample sample : slides.get(slide)) {
+            int row = batch.addRow();
+            batch.longs(Sample.TIME)[row] = (slide - 1) * 1000 + Math.floorMod(sample.timeMs(), 1000);
+            batch.longs(Sample.LOAD)[row] = sample.load();
+            batch.longs(Sample.EXTRA)[row] = sample.extra();
+        }
+        readingsRead += batch.size();
+        return Block.of(slide, batch, idsBySlide.get(slide));
     }
 
     private void check(long slide) {
@@ -112,32 +112,6 @@ final class SampleBlocks implements BlockSource, KeyTable {
         if (random.nextDouble() < missingShare) {
             throw new MissingSlidesException("slide " + slide);
         }
-    }
-
-    private Block block(long slide, int from, int to) {
-        readingsRead += to - from;
-        int[] ids = new int[to - from + 1];
-        System.arraycopy(idsBySlide.get(slide), from, ids, 0, to - from);
-        return new Block() {
-            @Override
-            public int size() {
-                return to - from;
-            }
-
-            @Override
-            public int[] keyIds() {
-                return ids;
-            }
-
-            @Override
-            public long[] column(int column) {
-                long[] values = new long[size() + 1];
-                for (int i = from; i < to; i++) {
-                    values[i - from] = slides.get(slide).get(i).column(column);
-                }
-                return values;
-            }
-        };
     }
 
     @Override

@@ -107,7 +107,11 @@ class HeapChargeTest {
         SlideLog ring = SlideLog.open(machine.disk(), "ring", machine.loop());
         for (long slide = 1; slide <= SLIDES; slide++) {
             byte[] counts = SlideCounts.of(
-                    plan.globals().getFirst().measure(), Reading.SCHEMA, blocks.read(slide), blocks.keys());
+                    plan.globals().getFirst().measure(),
+                    Reading.SCHEMA,
+                    blocks.read(slide),
+                    blocks.keys(),
+                    blocks.buffers());
             ring.append(new Span(slide - 1, slide, List.of(new Span.Item(slide, Objects.requireNonNull(counts)))));
         }
         AtomicReference<RangeWindow> window = new AtomicReference<>(new RangeWindow(ring, 0, 10, true));

@@ -136,7 +136,8 @@ final class LocalRun {
         NavigableMap<Long, List<byte[]>> parts = new TreeMap<>();
         for (BlockStore blocks : partitions) {
             for (long slide = blocks.nextBlock(origin); slide <= last; slide = blocks.nextBlock(slide)) {
-                byte[] counts = SlideCounts.of(global.measure(), Reading.SCHEMA, blocks.read(slide), blocks.keys());
+                byte[] counts = SlideCounts.of(
+                        global.measure(), Reading.SCHEMA, blocks.read(slide), blocks.keys(), blocks.buffers());
                 if (counts != null) {
                     parts.computeIfAbsent(slide, _ -> new ArrayList<>()).add(counts);
                 }

@@ -1,37 +1,88 @@
 package io.surety.storage.block;
 
-import java.util.function.IntToLongFunction;
-import java.util.function.ObjIntConsumer;
+import io.surety.platform.Buffers;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
-/**
- * One partition's readings for one closed slide, sorted by the stream's first value column. Arrays are shared, may be
- * longer than the block, and must not be changed.
- */
-public interface Block {
-    int size();
+/** One partition's readings for one closed slide, in the order of their keys' ids. */
+public final class Block {
+    private final BlockColumns layout;
+    private final long slide;
+    private final byte[] bytes;
+    private final BlockFormat.Directory directory;
 
-    /** Each reading's id in the partition's {@link KeyTable}. The array holds until another block is read or closed. */
-    int[] keyIds();
-
-    /** A column that is not a key, by its index in the schema. Decoded on first use. */
-    long[] column(int column);
-
-    /** The same values in order, a piece at a time, with no array for them all. The consumer must not keep a piece. */
-    default void forEachPiece(int column, ObjIntConsumer<long[]> valuesAndCount) {
-        valuesAndCount.accept(column(column), size());
+    /** From bytes of any version. */
+    Block(BlockColumns layout, long slide, byte[] stored, Buffers buffers) {
+        this.layout = layout;
+        this.slide = slide;
+        bytes = SortedBlocks.isOne(stored) ? SortedBlocks.convert(layout, stored, buffers) : stored;
+        directory = BlockFormat.Directory.read(bytes);
     }
 
-    /** The same values for a reader that takes rows in rising order. Nothing that it decodes stays with the block. */
-    default IntToLongFunction inOrder(int column) {
-        return byRow(column);
+    /** A block of a batch's rows, which all lie in the slide, given each one's key id. */
+    public static Block of(long slide, ReadingBatch batch, int[] keyIds) {
+        BlockColumns layout = BlockColumns.of(batch.schema());
+        if (Arrays.stream(batch.longs(layout.timeColumn()), 0, batch.size())
+                .anyMatch(timeMs -> StreamSchema.slideOf(timeMs) != slide)) {
+            throw new IllegalArgumentException("a row is not in slide " + slide);
+        }
+        SlideReadings readings = new SlideReadings(layout, slide, new Spares(layout));
+        readings.addAll(batch, 0, batch.size(), keyIds);
+        return readings.seal(new Buffers());
     }
 
-    /**
-     * The same values by row. For the column that the block is sorted by, this decodes only around the rows asked for, and
-     * nothing for rows that are multiples of a large power of two.
-     */
-    default IntToLongFunction byRow(int column) {
-        long[] values = column(column);
-        return row -> values[row];
+    public int size() {
+        return directory.rows();
+    }
+
+    public Tiles tiles() {
+        return tiles(0, Integer.MAX_VALUE);
+    }
+
+    /** Those numbered [from, to). */
+    public Tiles tiles(int from, int to) {
+        return new Tiles(layout, slide, directory, directory.indexOf(from), directory.indexOf(to), bytes, 0);
+    }
+
+    /** Each reading's id in the partition's {@link KeyTable}. Like {@link #column}, it is decoded whole at every call. */
+    public int[] keyIds() {
+        IntArrayList ids = new IntArrayList(expectedRows());
+        for (Tiles tile = tiles(); tile.next(); ) {
+            ids.addElements(ids.size(), tile.keyIds(), 0, tile.size());
+        }
+        ids.trim();
+        return ids.elements();
+    }
+
+    /** A column that is not a key, by its index in the schema. */
+    public long[] column(int column) {
+        LongArrayList values = new LongArrayList(expectedRows());
+        for (Tiles tile = tiles(); tile.next(); ) {
+            values.addElements(values.size(), tile.values(column), 0, tile.size());
+        }
+        values.trim();
+        return values.elements();
+    }
+
+    /** A damaged size must not exhaust the heap. */
+    private int expectedRows() {
+        return Math.min(size(), PackedLongs.mostValuesIn(bytes.length));
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    boolean hasSameReadings(Block other) {
+        return Arrays.equals(bytes, other.bytes);
+    }
+
+    long heapBytes() {
+        return HeapSize.of(bytes);
     }
 }

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,29 @@ record BlockColumns(int timeColumn, int[] stored, int valueCount) {
                 .toArray();
         return new BlockColumns(
                 schema.timeColumn(), stored, schema.valueColumns().size());
+    }
+
+    /** With the time. */
+    int count() {
+        return stored.length + 1;
+    }
+
+    int timePosition() {
+        return stored.length;
+    }
+
+    /** A batch's columns by position. */
+    long[][] arraysOf(ReadingBatch batch) {
+        long[][] arrays = new long[count()][];
+        for (int position = 0; position < stored.length; position++) {
+            arrays[position] = batch.longs(stored[position]);
+        }
+        arrays[stored.length] = batch.longs(timeColumn);
+        return arrays;
+    }
+
+    int millisecondOf(ReadingBatch batch, int row) {
+        return Math.floorMod(batch.longs(timeColumn)[row], 1000);
     }
 
     boolean sequenced() {

@@ -23,6 +23,8 @@ public interface BlockSource {
         return read(slide).size();
     }
 
-    /** At least the readings whose first value column lies in [low, high], found without reading the rest. */
-    Block readBetween(long slide, long low, long high);
+    /** A slide's tiles numbered [from, to), found without reading the rest. */
+    default Tiles readTiles(long slide, int from, int to) {
+        return read(slide).tiles(from, to);
+    }
 }

@@ -3,25 +3,24 @@ package io.surety.storage.block;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +30,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockStore implements BlockSource {
     private static final int CACHED_BLOCKS = 6;
-    private static final int CACHED_SEARCHES = 4;
-    private static final int PICKS_BEFORE_CACHING = 4;
 
-    /** Larger slides are cached fewer at a time, and the newest always. */
-    private static final int CACHED_ROWS = 400_000;
+    /** Larger slides are cached fewer at a time, and the one that was used last always. */
+    private static final int CACHED_BYTES = 4 << 20;
+
+    /** The kinds of open readings that a snapshot's format has. */
+    public enum Kinds {
+        LISTED,
+        LISTED_AND_PACKED,
+        ALL
+    }
 
     private final StreamSchema schema;
     private final BlockColumns layout;
     private final Supplier<SlideLog> log;
     private final long origin;
     private final long hashSeed;
-    private final SpareColumns spares = new SpareColumns();
-    private final SpareIds spareIds = new SpareIds();
+    private final Spares spares;
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
-    private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectLinkedOpenHashMap<SlideReadings> searches = new Long2ObjectLinkedOpenHashMap<>();
-    /** How often each of the slides that were searched last has had keys picked out of it. */
-    private final Long2IntLinkedOpenHashMap picks = new Long2IntLinkedOpenHashMap();
-
+    private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
+    private long blockBytes;
     private Runnable onCached = () -> {};
     private OpenTotals totals = new OpenTotals();
     private HashKeyTable keys;
@@ -67,6 +67,7 @@ public final class BlockStore implements BlockSource {
         this.origin = origin;
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
+        spares = new Spares(layout);
         keys = new HashKeyTable(schema, hashSeed);
         closedThrough = origin;
         floor = origin;
@@ -110,6 +111,23 @@ public final class BlockStore implements BlockSource {
             keys.noteReading(id, timeMs, batch.sequenceOf(row));
             readings.add(id, batch, row);
         }
+    }
+
+    /** Forgets an open slide's readings, none of which may have spilled. */
+    public void discard(long slide) {
+        SlideReadings readings = open.remove(slide);
+        if (readings != null) {
+            totals.closed(readings);
+        }
+    }
+
+    public boolean isPlacing() {
+        return spares.placing;
+    }
+
+    /** Placing changes the order in which readings are packed, so it is off to replay a log from before there was any. */
+    public void setPlacing(boolean placing) {
+        spares.placing = placing;
     }
 
     /** An open slide, or null if it has no readings. */
@@ -251,10 +269,7 @@ public final class BlockStore implements BlockSource {
 
     /** The heap that remembered blocks and spare arrays take. */
     public long cachedBytes() {
-        return blocks.values().stream().mapToLong(PagedBlock::heapBytes).sum()
-                + searches.values().stream().mapToLong(SlideReadings::heapBytes).sum()
-                + spares.heapBytes()
-                + spareIds.heapBytes();
+        return blockBytes + spares.heapBytes();
     }
 
     /** Names who hears that a read has made the caches larger, and may call {@link #shrinkCachesTo}. */
@@ -264,31 +279,19 @@ public final class BlockStore implements BlockSource {
 
     /** Gives up what passes so many bytes, but for the block that was used last. Returns what the caches then take. */
     public long shrinkCachesTo(long mostBytes) {
-        long bytes = cachedBytes();
-        if (bytes <= mostBytes) {
-            return bytes;
-        }
         while (blocks.size() > 1 && cachedBytes() > mostBytes) {
-            blocks.removeFirst().leaveCache();
-            // Its reader may still be using them.
-            spareIds.clear();
+            dropOldestBlock();
         }
         if (cachedBytes() > mostBytes) {
-            dropAllButBlocks();
+            spares.clear();
         }
         return cachedBytes();
     }
 
     public void dropCaches() {
-        blocks.values().forEach(PagedBlock::leaveCache);
         blocks.clear();
-        dropAllButBlocks();
-    }
-
-    private void dropAllButBlocks() {
-        searches.clear();
+        blockBytes = 0;
         spares.clear();
-        spareIds.clear();
     }
 
     /** The size of the last slide with readings that this process closed: a hint, which replicas may not share. */
@@ -311,16 +314,32 @@ public final class BlockStore implements BlockSource {
         while (!open.isEmpty() && open.firstLongKey() <= slide) {
             long closing = open.firstLongKey();
             totals.closed(open.get(closing));
-            SlideReadings readings = open.remove(closing).unpacked();
+            SlideReadings readings = open.remove(closing);
             lastClosedRows = readings.size();
-            PagedBlock block = readings.seal(buffers());
-            items.add(new Span.Item(closing, block.bytes()));
+            Block block = readings.seal(buffers());
+            items.add(new Span.Item(closing, bytesToLog(closing, block)));
             cache(closing, block);
             readings.retire();
         }
         // A replay finds most of its blocks already there, but a restored disk may have those of a longer history.
         log.get().overrule(new Span(closedThrough, slide, items));
         closedThrough = slide;
+    }
+
+    /** The log may have the same readings in an older format, which must not pass for another history. */
+    private byte[] bytesToLog(long slide, Block block) {
+        try {
+            byte[] held =
+                    log.get().heldThrough(slide - 1) < slide ? null : log.get().get(slide);
+            if (held != null
+                    && SortedBlocks.isOne(held)
+                    && block.hasSameReadings(new Block(layout, slide, held, buffers()))) {
+                return held;
+            }
+        } catch (MissingSlidesException _) {
+            // It was damaged, and is now a hole.
+        }
+        return block.bytes();
     }
 
     @Override
@@ -340,86 +359,91 @@ public final class BlockStore implements BlockSource {
     @Override
     public Block read(long slide) {
         requireClosed(slide);
-        PagedBlock block = blocks.getAndMoveToLast(slide);
+        Block block = blocks.getAndMoveToLast(slide);
         if (block != null) {
             return block;
         }
-        block = load(slide);
-        if (block.size() > 0) {
-            cache(slide, block);
-            onCached.run();
-        }
-        return block;
-    }
-
-    private PagedBlock load(long slide) {
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
-        return bytes == null ? PagedBlock.empty(layout, slide) : BlockFormat.decode(layout, slide, bytes);
+        if (bytes == null) {
+            return new SlideReadings(layout, slide, spares).seal(buffers());
+        }
+        block = new Block(layout, slide, bytes, buffers());
+        cache(slide, block);
+        onCached.run();
+        return block;
     }
 
     @Override
     public int sizeOf(long slide) {
-        requireClosed(slide);
-        return BlockFormat.rowsIn((offset, length) -> log.get().getPart(slide, offset, length));
+        byte[] head = headOf(slide);
+        return SortedBlocks.isOne(head)
+                ? SortedBlocks.rowsIn(head)
+                : BlockFormat.Directory.read(head).rows();
     }
 
     @Override
-    public Block readBetween(long slide, long low, long high) {
-        requireClosed(slide);
-        if (layout.valueCount() == 0 || nextBlock(slide - 1) != slide) {
-            return read(slide);
+    public Tiles readTiles(long slide, int from, int to) {
+        byte[] head = blocks.containsKey(slide) || slide <= origin ? ByteArrays.EMPTY_ARRAY : headOf(slide);
+        if (head.length == 0 || SortedBlocks.isOne(head)) {
+            return read(slide).tiles(from, to);
         }
-        PagedBlock cached = blocks.get(slide);
-        BlockFormat.Parts parts = cached == null
-                ? (offset, length) -> log.get().getPart(slide, offset, length)
-                : (offset, length) ->
-                        Arrays.copyOfRange(cached.bytes(), offset, Math.min(offset + length, cached.bytes().length));
-        return BlockFormat.decodeBetween(layout, slide, parts, low, high);
+        if (head.length < BlockFormat.FIRST_READ_BYTES) {
+            return new Block(layout, slide, head, buffers()).tiles(from, to);
+        }
+        BlockFormat.Directory directory = BlockFormat.Directory.read(head);
+        if (directory.tilesStart() > head.length) {
+            directory = BlockFormat.Directory.read(log.get().getPart(slide, 0, directory.tilesStart()));
+        }
+        int first = directory.indexOf(from);
+        int end = Math.max(first, directory.indexOf(to));
+        // From a chunk's start, the log need not copy the part again.
+        int start = first == end ? directory.startAt(end) : directory.startAt(first) & -SlideLog.CHUNK_BYTES;
+        int length = Math.ceilDiv(directory.startAt(end) - start, SlideLog.CHUNK_BYTES) * SlideLog.CHUNK_BYTES;
+        return new Tiles(layout, slide, directory, first, end, log.get().getPart(slide, start, length), start);
+    }
+
+    private byte[] headOf(long slide) {
+        requireClosed(slide);
+        return log.get().getPart(slide, 0, BlockFormat.FIRST_READ_BYTES);
     }
 
     /**
-     * A closed slide's readings of these keys at least, for looking up identities. They are picked out of its block, unless
-     * it is searched so often that it is worth decoding and caching whole.
+     * Looks up the identities of some rows in a closed slide, and tells which of them are a DUPLICATE or a CONFLICT. Only
+     * their keys' tiles are decoded, and each once.
+     *
+     * @param rows at least one. It reorders them.
+     * @param keyIds by row
      */
-    public SlideReadings search(long slide, BitSet keyIds) {
-        requireClosed(slide);
-        SlideReadings readings = searches.getAndMoveToLast(slide);
-        if (readings != null) {
-            return readings;
+    public void search(long slide, ReadingBatch batch, int[] rows, int[] keyIds, ObjIntConsumer<Verdict> onFound) {
+        IntArrays.radixSortIndirect(rows, keyIds, false);
+        Tiles tiles = readTiles(slide, keyIds[rows[0]] / Tiles.KEYS, keyIds[rows[rows.length - 1]] / Tiles.KEYS + 1);
+        for (int row : rows) {
+            Verdict verdict = tiles.compare(keyIds[row], batch, row);
+            if (verdict != null) {
+                onFound.accept(verdict, row);
+            }
         }
-        PagedBlock block = blocks.containsKey(slide) ? blocks.get(slide) : load(slide);
-        int picked = picks.remove(slide);
-        if (picked == PICKS_BEFORE_CACHING) {
-            SlideReadings whole = SlideReadings.of(layout, slide, block, _ -> true);
-            keep(searches, slide, whole, CACHED_SEARCHES, SlideReadings::size, _ -> {});
-            onCached.run();
-            return whole;
-        }
-        picks.put(slide, picked + 1);
-        if (picks.size() > CACHED_SEARCHES) {
-            picks.removeFirstInt();
-        }
-        return SlideReadings.of(layout, slide, block, keyIds::get);
     }
 
     /** Writes everything but the blocks. */
     public void write(ByteWriter out) {
-        out.putSigned(closedThrough).putSigned(floor);
+        out.putSigned(closedThrough).putSigned(floor).putBoolean(spares.placing);
         keys.write(out);
         out.putVarint(open.size());
         open.forEach((slide, readings) -> readings.write(out.putSigned(slide)));
     }
 
-    /** Replaces everything but the blocks with what {@link #write} wrote, or wrote before slides could be packed. */
-    public void restore(ByteReader in, boolean hasPacked) {
+    /** Replaces everything but the blocks with what {@link #write} wrote, now or in an older format. */
+    public void restore(ByteReader in, Kinds kinds) {
         closedThrough = in.getSigned();
         floor = in.getSigned();
+        spares.placing = kinds == Kinds.ALL && in.getBoolean();
         keys = HashKeyTable.read(schema, hashSeed, in);
         open.clear();
         totals = new OpenTotals();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             long slide = in.getSigned();
-            open.put(slide, counted(SlideReadings.read(layout, slide, spares, in, hasPacked)));
+            open.put(slide, counted(SlideReadings.read(layout, slide, spares, in, kinds)));
         }
     }
 
@@ -430,22 +454,15 @@ public final class BlockStore implements BlockSource {
         }
     }
 
-    private void cache(long slide, PagedBlock block) {
-        block.enterCache(spareIds);
-        keep(blocks, slide, block, CACHED_BLOCKS, Block::size, PagedBlock::leaveCache);
+    private void cache(long slide, Block block) {
+        Block replaced = blocks.putAndMoveToLast(slide, block);
+        blockBytes += block.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
+        while (blocks.size() > CACHED_BLOCKS || (blocks.size() > 1 && blockBytes > CACHED_BYTES)) {
+            dropOldestBlock();
+        }
     }
 
-    private static <T> void keep(
-            Long2ObjectLinkedOpenHashMap<T> cache,
-            long slide,
-            T value,
-            int limit,
-            ToIntFunction<T> rows,
-            Consumer<T> dropped) {
-        cache.putAndMoveToLast(slide, value);
-        while (cache.size() > limit
-                || (cache.size() > 1 && cache.values().stream().mapToInt(rows).sum() > CACHED_ROWS)) {
-            dropped.accept(cache.removeFirst());
-        }
+    private void dropOldestBlock() {
+        blockBytes -= blocks.removeFirst().heapBytes();
     }
 }

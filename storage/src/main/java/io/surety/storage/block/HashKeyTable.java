@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.Kernels;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -272,6 +273,26 @@ public final class HashKeyTable implements KeyTable {
     public int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids) {
         long[] timesMs = batch.longs(batch.schema().timeColumn());
         long startMs = BlockColumns.startMs(slide);
+        for (int row = from, end; row < to; row = end) {
+            // Looking far ahead would be wasted if the very next row stops it.
+            int ahead = Math.min(to, row + 8 * (row - from));
+            end = sequenced || ids[row] == ABSENT ? row : SlideReadings.endOfRun(ids, row, ahead);
+            int reached;
+            if (end > row) {
+                reached =
+                        Kernels.best().raiseWhileWithin(timesMs, row, end, startMs, startMs + 999, newestMs, ids[row]);
+            } else {
+                end = Math.min(to, row + SlideReadings.SHORTEST_RUN);
+                reached = noteEach(batch, timesMs, row, end, startMs, ids);
+            }
+            if (reached < end) {
+                return reached;
+            }
+        }
+        return to;
+    }
+
+    private int noteEach(ReadingBatch batch, long[] timesMs, int from, int to, long startMs, int[] ids) {
         for (int row = from; row < to; row++) {
             int id = ids[row];
             long timeMs = timesMs[row];

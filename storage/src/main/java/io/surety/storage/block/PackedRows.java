@@ -12,8 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Readings of a slide that stays open for long, at about a sixth of the size. They are in pages by key id, and a key's
- * readings keep their order, so the slide's block is the same however they were packed.
+ * Readings of a slide that stays open for long, at about a sixth of the size. They are in pages by key id.
  */
 final class PackedRows {
     static final int PAGE_ROWS = 512;
@@ -35,7 +34,7 @@ final class PackedRows {
             PackedLongs.read(in, ids, 0, rows);
             PackedLongs.read(in, milliseconds, 0, rows);
             for (int row = 0; row < rows; row++) {
-                stamps[at + row] = (int) (ids[row] << SlideReadings.MILLISECOND_BITS | milliseconds[row]);
+                stamps[at + row] = (int) (ids[row] << ListedRows.MILLISECOND_BITS | milliseconds[row]);
             }
             for (long[] column : columns) {
                 PackedLongs.read(in, column, at, rows);
@@ -95,7 +94,7 @@ final class PackedRows {
 
     void addAll(int[] stamps, long[][] columns, int size, boolean mayListKeys) {
         long[] order = new long[size];
-        Arrays.setAll(order, row -> (long) (stamps[row] >>> SlideReadings.MILLISECOND_BITS) << Integer.SIZE | row);
+        Arrays.setAll(order, row -> (long) (stamps[row] >>> ListedRows.MILLISECOND_BITS) << Integer.SIZE | row);
         Arrays.sort(order);
         int[] ids = Arrays.stream(order).mapToInt(PackedRows::idOf).toArray();
         keys = keys.with(ids, mayListKeys);
@@ -109,7 +108,7 @@ final class PackedRows {
             }
             PackedLongs.write(out, field, 0, count);
             for (int i = 0; i < count; i++) {
-                field[i] = stamps[(int) order[from + i]] & SlideReadings.MILLISECOND_MASK;
+                field[i] = stamps[(int) order[from + i]] & ListedRows.MILLISECOND_MASK;
             }
             PackedLongs.write(out, field, 0, count);
             for (long[] column : columns) {

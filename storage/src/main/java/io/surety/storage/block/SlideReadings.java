@@ -1,134 +1,68 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One slide's readings in the order that they were saved, searchable by identity. */
+/**
+ * An open slide's readings, searchable by identity. A reading is placed at its key's id, or else listed: if that place is
+ * taken, or the slide is too sparse for another tile. Both kinds are loose until they are packed. Which kind a reading is
+ * depends on the log alone.
+ */
 public final class SlideReadings {
-    /** A stamp is a key id and a millisecond in one int. */
-    static final int MILLISECOND_BITS = 10;
+    /** It may have a tile for so many loose readings, so its memory stays in proportion to them. */
+    private static final int ROWS_A_TILE = 384;
 
-    static final int MILLISECOND_MASK = (1 << MILLISECOND_BITS) - 1;
-
-    /** Most slides are searched seldom or never, and this many scans cost less than building an index. */
-    private static final int SCANS_BEFORE_INDEXING = 16;
+    /** Fewer consecutive ids are quicker one by one. */
+    static final int SHORTEST_RUN = 32;
 
     private static final int FEWEST_TO_PACK = 32;
     private static final int FEWEST_THAT_SAVE = 4;
     private static final int OBJECT_BYTES = 176;
 
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-
     private final BlockColumns layout;
     private final long slide;
-    private final SpareColumns spares;
-    private final long[][] columns;
-    private int[] stamps = new int[0];
-    private int size;
-
-    /** A bit for each key id, less its high bits, of the first {@link #markedRows} rows. */
-    private long[] keyMarks = LongArrays.EMPTY_ARRAY;
-
-    private int markedRows;
-
-    private int scans;
-    /** Linear probing over row + 1, for the first {@link #indexedRows} rows. */
-    private int[] index = IntArrays.EMPTY_ARRAY;
-
-    private int indexedRows;
-
-    private byte @Nullable [] encoded;
-    private int encodedRows;
-
-    /** The readings that came before those in the arrays. */
+    private final Spares spares;
     private final PackedRows packed = new PackedRows();
+    private PlacedRows placed;
+    private ListedRows listed;
+
+    /** What it was last sealed into, if it has not changed since. */
+    private @Nullable Block sealed;
 
     /** Those that count it as it is now. */
     private @Nullable OpenTotals totals;
 
-    SlideReadings(BlockColumns layout, long slide, SpareColumns spares) {
+    SlideReadings(BlockColumns layout, long slide, Spares spares) {
         this.layout = layout;
         this.slide = slide;
         this.spares = spares;
-        columns = new long[layout.stored().length][0];
-    }
-
-    /** Makes some keys' readings in a closed slide searchable. Only the pages that hold them are decoded whole. */
-    static SlideReadings of(BlockColumns layout, long slide, PagedBlock block, IntPredicate wantsKey) {
-        SlideReadings readings = new SlideReadings(layout, slide, new SpareColumns());
-        int stored = layout.stored().length;
-        long[] page = new long[BlockFormat.PAGE_ROWS];
-        int[] wanted = new int[BlockFormat.PAGE_ROWS];
-        for (int from = 0; from < block.size(); from += BlockFormat.PAGE_ROWS) {
-            int rows = block.readChunk(from, 0, page, 0);
-            int count = 0;
-            for (int row = 0; row < rows; row++) {
-                if (wantsKey.test((int) page[row])) {
-                    wanted[count++] = row;
-                }
-            }
-            int first = readings.size;
-            if (first + count > readings.stamps.length) {
-                readings.resize(Math.min(block.size(), 2 * (first + count)));
-            }
-            for (int i = 0; i < count; i++) {
-                readings.stamps[first + i] = (int) page[wanted[i]] << MILLISECOND_BITS;
-            }
-            for (int position = 0; count > 0 && position <= stored; position++) {
-                block.readChunk(from, 1 + position, page, 0);
-                for (int i = 0; i < count; i++) {
-                    if (position < stored) {
-                        readings.columns[position][first + i] = page[wanted[i]];
-                    } else {
-                        readings.stamps[first + i] |= (int) page[wanted[i]];
-                    }
-                }
-            }
-            readings.size += count;
-        }
-        return readings;
+        placed = spares.nonePlaced;
+        listed = spares.noneListed;
     }
 
     public int size() {
-        return packed.rows() + size;
+        return packed.rows() + looseRows();
     }
 
     /** A bit for each key id that has a reading here, even on disk. All ids are below the limit. */
     public long[] keyBits(int idLimit) {
         long[] bits = new long[Math.ceilDiv(idLimit, Long.SIZE)];
-        // Neighbours mostly share a word, and each would wait for the last one's store. Four rows far apart do not.
-        int quarter = size / 4;
-        for (int row = 0; row < quarter; row++) {
-            markKey(bits, row);
-            markKey(bits, row + quarter);
-            markKey(bits, row + 2 * quarter);
-            markKey(bits, row + 3 * quarter);
-        }
-        for (int row = 4 * quarter; row < size; row++) {
-            markKey(bits, row);
-        }
+        placed.markKeysIn(bits);
+        listed.markKeysIn(bits);
         packed.markKeysIn(bits);
         return bits;
     }
 
-    private void markKey(long[] bits, int row) {
-        int id = stamps[row] >>> MILLISECOND_BITS;
-        bits[id >>> 6] |= 1L << id;
-    }
-
     int looseRows() {
-        return size;
+        return placed.size() + listed.size();
     }
 
     long slide() {
@@ -149,6 +83,7 @@ public final class SlideReadings {
     }
 
     private void changing() {
+        sealed = null;
         if (totals != null) {
             totals.changing(this);
             totals = null;
@@ -166,57 +101,78 @@ public final class SlideReadings {
     long heapBytes() {
         return OBJECT_BYTES
                 + packed.heapBytes()
-                + HeapSize.of(stamps)
-                + HeapSize.of(columns)
-                + HeapSize.of(keyMarks)
-                + HeapSize.of(index)
-                + HeapSize.of(encoded);
+                + placed.heapBytes()
+                + listed.heapBytes()
+                + (sealed == null ? 0 : HeapSize.of(sealed.bytes()));
     }
 
     /** Adds a row of this slide whose identity is new. */
     public void add(int keyId, ReadingBatch batch, int row) {
         changing();
-        if (size == stamps.length) {
-            grow();
-        }
-        stamps[size] = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
-        int[] stored = layout.stored();
-        for (int position = 0; position < stored.length; position++) {
-            columns[position][size] = batch.longs(stored[position])[row];
-        }
-        size++;
+        addOne(keyId, layout.arraysOf(batch), row);
     }
 
     /** Like {@link #add}, for rows [from, to). */
     public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
         changing();
-        while (size + to - from > stamps.length) {
-            grow();
+        long[][] columns = layout.arraysOf(batch);
+        for (int row = from, end; row < to; row = end) {
+            int id = keyIds[row];
+            end = endOfRun(keyIds, row, Math.min(to, row + Tiles.KEYS - id % Tiles.KEYS));
+            OpenTile tile = end == row ? null : tileFor(id, end - row);
+            if (tile == null || !placed.putRun(tile, id, columns, row, end, BlockColumns.startMs(slide))) {
+                end = Math.min(to, row + SHORTEST_RUN);
+                for (int each = row; each < end; each++) {
+                    addOne(keyIds[each], columns, each);
+                }
+            }
         }
-        long[] timesMs = batch.longs(layout.timeColumn());
-        for (int row = from; row < to; row++) {
-            stamps[size + row - from] = stampOf(keyIds[row], timesMs[row]);
+    }
+
+    /** The end of the consecutive ids from a row on, or that row if they are too few to matter. */
+    static int endOfRun(int[] ids, int from, int to) {
+        boolean likely = to - from >= SHORTEST_RUN && ids[from + SHORTEST_RUN - 1] - ids[from] == SHORTEST_RUN - 1;
+        return likely ? Kernels.best().endOfConsecutive(ids, from, to) : from;
+    }
+
+    private void addOne(int keyId, long[][] columns, int row) {
+        long startMs = BlockColumns.startMs(slide);
+        OpenTile tile = tileFor(keyId, 1);
+        if (tile == null || !placed.put(tile, keyId, columns, row, startMs)) {
+            if (listed.size() == 0) {
+                listed = new ListedRows(layout);
+            }
+            listed.add(ListedRows.stampOf(keyId, columns[columns.length - 1][row] - startMs), columns, row);
         }
-        for (int position = 0; position < columns.length; position++) {
-            System.arraycopy(batch.longs(layout.stored()[position]), from, columns[position], size, to - from);
+    }
+
+    private @Nullable OpenTile tileFor(int keyId, int comingRows) {
+        int number = keyId >>> BlockFormat.KEY_BITS;
+        OpenTile tile = placed.tile(number);
+        // The number counts too, for the table of tiles.
+        if (tile != null || !spares.placing || looseRows() + comingRows < (placed.tiles() + 1) * ROWS_A_TILE + number) {
+            return tile;
         }
-        size += to - from;
+        if (placed.tiles() == 0) {
+            placed = new PlacedRows(layout);
+        }
+        return placed.open(number, spares);
     }
 
     /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
     public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
-        Verdict verdict = compareLoose(keyId, batch, row);
+        Verdict verdict = placed.compare(keyId, batch, row);
+        verdict = verdict != null ? verdict : listed.compare(keyId, batch, row);
         return verdict != null || packed.rows() == 0
                 ? verdict
                 : packed.search(
-                        keyId, page -> spares.decoded(page, this::decode).compareLoose(keyId, batch, row));
+                        keyId, page -> spares.decoded(page, this::decode).compare(keyId, batch, row));
     }
 
     /** The loose rows, once there are enough for packing to pay, or if tight to save anything. */
     int packableRows(boolean tight) {
-        return size < (tight ? FEWEST_THAT_SAVE : Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS))
-                ? 0
-                : size;
+        int fewest = tight ? FEWEST_THAT_SAVE : Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS);
+        return looseRows() < fewest ? 0 : looseRows();
     }
 
     /** Packs the {@link #packableRows}, and says whether there were any. */
@@ -224,220 +180,81 @@ public final class SlideReadings {
         if (packableRows(tight) == 0) {
             return false;
         }
-        packedToChange().addAll(stamps, columns, size, mayListKeys);
-        size = 0;
-        stamps = IntArrays.EMPTY_ARRAY;
-        Arrays.fill(columns, LongArrays.EMPTY_ARRAY);
-        keyMarks = LongArrays.EMPTY_ARRAY;
-        markedRows = 0;
-        scans = 0;
-        index = IntArrays.EMPTY_ARRAY;
-        indexedRows = 0;
-        encoded = null;
+        ListedRows loose = listed;
+        if (placed.size() > 0) {
+            loose = ListedRows.ofSize(layout, looseRows());
+            placed.copyTo(loose);
+            listed.copyToEndOf(loose);
+        }
+        packedToChange().addAll(loose.stamps(), loose.columns(), loose.size(), mayListKeys);
+        placed = spares.nonePlaced;
+        listed = spares.noneListed;
         return true;
     }
 
-    /** The same readings with none packed: this, or else a copy. */
-    SlideReadings unpacked() {
-        return unpacked(List.of());
-    }
-
-    SlideReadings unpacked(List<PackedRows.Page> spilled) {
-        if (packed.rows() == 0) {
-            return this;
-        }
-        SlideReadings all = ofSize(size());
-        packed.decode(spilled, all.stamps, all.columns);
-        System.arraycopy(stamps, 0, all.stamps, packed.rows(), size);
-        for (int position = 0; position < columns.length; position++) {
-            System.arraycopy(columns[position], 0, all.columns[position], packed.rows(), size);
-        }
-        return all;
-    }
-
     /** Makes some keys' readings in pages of this slide searchable. */
-    SlideReadings pick(List<PackedRows.Page> pages, IntPredicate wantsKey) {
-        SlideReadings picked = ofSize(0);
+    ListedRows pick(List<PackedRows.Page> pages, IntPredicate wantsKey) {
+        ListedRows picked = new ListedRows(layout);
         for (PackedRows.Page page : pages) {
-            SlideReadings all = decode(page);
-            if (picked.size + all.size > picked.stamps.length) {
-                picked.resize(2 * (picked.size + all.size));
-            }
-            for (int row = 0; row < all.size; row++) {
-                if (wantsKey.test(all.stamps[row] >>> MILLISECOND_BITS)) {
-                    picked.stamps[picked.size] = all.stamps[row];
-                    for (int position = 0; position < columns.length; position++) {
-                        picked.columns[position][picked.size] = all.columns[position][row];
-                    }
-                    picked.size++;
+            ListedRows all = decode(page);
+            for (int row = 0; row < all.size(); row++) {
+                if (wantsKey.test(all.keyIdAt(row))) {
+                    picked.add(all.stamps()[row], all.columns(), row);
                 }
             }
         }
         return picked;
     }
 
-    private SlideReadings decode(PackedRows.Page page) {
-        SlideReadings readings = ofSize(page.rows());
-        page.decode(readings.stamps, readings.columns, 0);
-        return readings;
+    private ListedRows decode(PackedRows.Page page) {
+        ListedRows rows = ListedRows.ofSize(layout, page.rows());
+        page.decode(rows.stamps(), rows.columns(), 0);
+        return rows;
     }
 
-    private SlideReadings ofSize(int rows) {
-        SlideReadings readings = new SlideReadings(layout, slide, spares);
-        readings.resize(rows);
-        readings.size = rows;
-        return readings;
+    /** The readings so far as a block. Sealing again with nothing added costs nothing, unless some are packed. */
+    Block seal(Buffers buffers) {
+        return seal(List.of(), buffers);
     }
 
-    private @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
-        if (!mayHoldKey(keyId)) {
-            return null;
-        }
-        int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
-        long sequence = batch.sequenceOf(row);
-        int saved = scans < SCANS_BEFORE_INDEXING ? scan(stamp, sequence) : lookUp(stamp, sequence);
-        if (saved < 0) {
-            return null;
-        }
-        for (int position = 0; position < layout.valueCount(); position++) {
-            if (columns[position][saved] != batch.longs(layout.stored()[position])[row]) {
-                return Verdict.CONFLICT;
-            }
-        }
-        return Verdict.DUPLICATE;
-    }
-
-    /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
-    PagedBlock seal(Buffers buffers) {
+    Block seal(List<PackedRows.Page> spilled, Buffers buffers) {
         if (packed.rows() > 0) {
-            return unpacked().seal(buffers);
+            ListedRows others = ListedRows.ofSize(layout, packed.rows() + listed.size());
+            packed.decode(spilled, others.stamps(), others.columns());
+            listed.copyToEndOf(others);
+            return sealWith(others, buffers);
         }
-        if (encoded == null || encodedRows != size) {
-            SortedRows sorted = RowSorter.of(buffers).sort(stamps, columns, layout.valueCount() > 0, size);
-            encoded = BlockFormat.encode(sorted, size, buffers);
-            encodedRows = size;
+        if (sealed == null) {
+            sealed = sealWith(listed, buffers);
         }
-        return BlockFormat.decode(layout, slide, encoded);
+        return sealed;
     }
 
-    /** Hands the arrays on to a later slide. Nothing may use this one afterwards. */
+    private Block sealWith(ListedRows others, Buffers buffers) {
+        return new Block(layout, slide, Sealer.seal(layout, placed, others, buffers), buffers);
+    }
+
+    /** Hands the tiles on to a later slide. Nothing may use this one afterwards. */
     void retire() {
-        spares.give(new SpareColumns.Columns(stamps, columns), size);
+        spares.takeOver(placed);
     }
 
     void write(ByteWriter out) {
-        out.putVarint(size);
-        long[] field = new long[size];
-        for (int row = 0; row < size; row++) {
-            field[row] = stamps[row];
-        }
-        PackedLongs.write(out, field, 0, size);
-        for (long[] column : columns) {
-            PackedLongs.write(out, column, 0, size);
-        }
+        listed.write(out);
         packed.write(out);
+        placed.write(out);
     }
 
-    static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in, boolean hasPacked) {
+    static SlideReadings read(BlockColumns layout, long slide, Spares spares, ByteReader in, BlockStore.Kinds kinds) {
         SlideReadings readings = new SlideReadings(layout, slide, spares);
-        int size = PackedLongs.readCount(in);
-        readings.resize(size);
-        readings.size = size;
-        long[] field = new long[size];
-        PackedLongs.read(in, field, 0, size);
-        Arrays.setAll(readings.stamps, row -> (int) field[row]);
-        for (long[] column : readings.columns) {
-            PackedLongs.read(in, column, 0, size);
-        }
-        if (hasPacked) {
+        ListedRows listed = ListedRows.read(layout, in);
+        readings.listed = listed.size() == 0 ? spares.noneListed : listed;
+        if (kinds != BlockStore.Kinds.LISTED) {
             readings.packed.restore(in);
         }
+        if (kinds == BlockStore.Kinds.ALL) {
+            readings.placed = PlacedRows.read(layout, in, spares);
+        }
         return readings;
-    }
-
-    private int stampOf(int keyId, long timeMs) {
-        return keyId << MILLISECOND_BITS | (int) (timeMs - BlockColumns.startMs(slide));
-    }
-
-    private long sequenceAt(int row) {
-        return layout.sequenced() ? columns[layout.valueCount()][row] : 0;
-    }
-
-    /** When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. */
-    private boolean mayHoldKey(int keyId) {
-        int words = Integer.highestOneBit(stamps.length / Byte.SIZE | 1);
-        if (keyMarks.length != words) {
-            keyMarks = new long[words];
-            markedRows = 0;
-        }
-        for (; markedRows < size; markedRows++) {
-            int id = stamps[markedRows] >>> MILLISECOND_BITS;
-            keyMarks[(id / Long.SIZE) & (words - 1)] |= 1L << id;
-        }
-        return (keyMarks[(keyId / Long.SIZE) & (words - 1)] & (1L << keyId)) != 0;
-    }
-
-    private int scan(int stamp, long sequence) {
-        scans++;
-        for (int row = size - 1; row >= 0; row--) {
-            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
-                return row;
-            }
-        }
-        return -1;
-    }
-
-    private int lookUp(int stamp, long sequence) {
-        if (index.length <= size + size / 2) {
-            index = new int[stamps.length + stamps.length / 2 + 1];
-            indexedRows = 0;
-        }
-        for (; indexedRows < size; indexedRows++) {
-            int slot = firstSlot(stamps[indexedRows], sequenceAt(indexedRows));
-            while (index[slot] != 0) {
-                slot = nextSlot(slot);
-            }
-            index[slot] = indexedRows + 1;
-        }
-        for (int slot = firstSlot(stamp, sequence); index[slot] != 0; slot = nextSlot(slot)) {
-            int row = index[slot] - 1;
-            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
-                return row;
-            }
-        }
-        return -1;
-    }
-
-    private int firstSlot(int stamp, long sequence) {
-        long hash = (sequence * MULTIPLIER + stamp) * MULTIPLIER;
-        return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * MULTIPLIER, index.length);
-    }
-
-    private int nextSlot(int slot) {
-        return slot + 1 == index.length ? 0 : slot + 1;
-    }
-
-    /** Jumps to the expected size only once a 16th of it has come, so memory stays in proportion to readings. */
-    private void grow() {
-        int capacity = stamps.length;
-        int expectedRows = spares.expectedRows();
-        if (capacity >= expectedRows || packed.rows() > 0 || !spares.mayTake()) {
-            resize(capacity + capacity / 2 + 4);
-        } else if (capacity < expectedRows / 16) {
-            resize(Math.max(4, capacity * 2));
-        } else {
-            SpareColumns.Columns larger = spares.take(columns.length);
-            System.arraycopy(stamps, 0, larger.stamps(), 0, size);
-            stamps = larger.stamps();
-            for (int position = 0; position < columns.length; position++) {
-                System.arraycopy(columns[position], 0, larger.values()[position], 0, size);
-                columns[position] = larger.values()[position];
-            }
-        }
-    }
-
-    private void resize(int rows) {
-        stamps = Arrays.copyOf(stamps, rows);
-        Arrays.setAll(columns, position -> Arrays.copyOf(columns[position], rows));
     }
 }

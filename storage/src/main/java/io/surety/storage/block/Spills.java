@@ -168,7 +168,7 @@ public final class Spills {
     }
 
     /** The spilled readings of these keys in a slide, for looking up identities. The slide must be open and have readings. */
-    public SlideReadings search(long slide, BitSet keyIds) {
+    public ListedRows search(long slide, BitSet keyIds) {
         List<PackedRows.Page> wanted = bySlide.getOrDefault(slide, List.of()).stream()
                 .filter(stub -> {
                     int next = keyIds.nextSetBit(stub.firstId);
@@ -184,9 +184,7 @@ public final class Spills {
         List<Stub> stubs = bySlide.get(slide);
         return stubs == null
                 ? store.preview(slide)
-                : readingsOf(slide)
-                        .unpacked(stubs.stream().map(this::load).toList())
-                        .seal(store.buffers());
+                : readingsOf(slide).seal(stubs.stream().map(this::load).toList(), store.buffers());
     }
 
     /** Completes once a snapshot may name the spills so far. */

@@ -1,146 +1,173 @@
 package io.surety.storage.block;
 
+import static io.surety.storage.block.SampleReadings.SLIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.platform.Buffers;
-import io.surety.protocol.Column;
-import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+/** From open readings of every kind to a block, and back. */
 class BlockFormatTest {
-    private static final long SLIDE = -3;
+    private final Buffers buffers = new Buffers();
 
     @Test
-    void blocksHoldTheirReadingsInValueThenKeyOrder() {
-        for (int seed = 0; seed < 300; seed++) {
-            SplittableRandom random = new SplittableRandom(seed);
-            int valueCount = random.nextInt(3);
-            StreamSchema schema = schema(valueCount, random.nextBoolean());
-            BlockColumns layout = BlockColumns.of(schema);
-            ReadingBatch batch = randomReadings(random, schema, 1 + random.nextInt(seed % 3 == 0 ? 3000 : 40));
-            List<long[]> expected = rows(batch);
-            expected.sort(Comparator.<long[]>comparingLong(row -> valueCount > 0 ? row[2] : 0)
-                    .thenComparingLong(row -> row[1]));
+    void aTileHasEachKeysEarliestReadingAndThenTheOthers() {
+        forRandomSlides((_, batch) -> {
+            List<Integer> order =
+                    new ArrayList<>(IntStream.range(0, batch.size()).boxed().toList());
+            order.sort(Comparator.<Integer>comparingLong(row -> batch.longs(1)[row])
+                    .thenComparingLong(row -> batch.longs(0)[row])
+                    .thenComparingLong(batch::sequenceOf));
+            BitSet keys = new BitSet();
+            BitSet extras = new BitSet();
+            for (int row : order) {
+                extras.set(row, keys.get((int) batch.longs(1)[row]));
+                keys.set((int) batch.longs(1)[row]);
+            }
+            order.sort(Comparator.<Integer>comparingLong(row -> batch.longs(1)[row] / Tiles.KEYS)
+                    .thenComparing(row -> extras.get(row)));
 
-            PagedBlock sealed = seal(layout, batch);
-            assertThat(rows(schema, sealed)).as("seed %d", seed).containsExactlyElementsOf(expected);
-            assertThat(rows(schema, BlockFormat.decode(layout, SLIDE, sealed.bytes())))
-                    .as("seed %d", seed)
-                    .containsExactlyElementsOf(expected);
-        }
+            List<List<Long>> found = new ArrayList<>();
+            Block block = Block.of(SLIDE, batch, idsOf(batch));
+            for (Tiles tile = block.tiles(); tile.next(); ) {
+                BitSet present = keys.get(tile.number() * Tiles.KEYS, (tile.number() + 1) * Tiles.KEYS);
+                assertThat(BitSet.valueOf(tile.present())).isEqualTo(present);
+                assertThat(tile.firsts()).isEqualTo(present.cardinality());
+                IntStream.range(0, tile.size())
+                        .forEach(row -> found.add(
+                                cells(batch, column -> column == 1 ? tile.keyIds()[row] : tile.values(column)[row])));
+            }
+            assertThat(found)
+                    .hasSize(block.size())
+                    .isEqualTo(order.stream()
+                            .map(row -> cells(batch, column -> batch.longs(column)[row]))
+                            .toList());
+        });
     }
 
     @Test
-    void aRangeOfValuesTouchesOnlyItsPages() {
-        StreamSchema schema = schema(1, false);
-        BlockColumns layout = BlockColumns.of(schema);
-        for (int seed = 0; seed < 12; seed++) {
-            SplittableRandom random = new SplittableRandom(seed);
-            PagedBlock whole =
-                    seal(layout, randomReadings(random, schema, seed < 2 ? 300_000 : 1 + random.nextInt(5000)));
-            long[] values = whole.column(2);
-            byte[] bytes = whole.bytes();
-            BlockFormat.Parts parts =
-                    (offset, length) -> Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + length));
-            for (int trial = 0; trial < 30; trial++) {
-                int first = random.nextInt(values.length);
-                assertThat(BlockFormat.decode(layout, SLIDE, bytes).byRow(2).applyAsLong(first))
-                        .as("seed %d", seed)
-                        .isEqualTo(values[first]);
-                long low = values[first] + random.nextInt(-1, 2);
-                long high = values[Math.min(values.length - 1, first + random.nextInt(600))] + random.nextInt(-1, 2);
-                Block part = BlockFormat.decodeBetween(layout, SLIDE, parts, low, high);
-                int[] wanted = keysBetween(whole, low, high);
-                assertThat(Arrays.mismatch(keysBetween(part, low, high), wanted))
-                        .as("seed %d", seed)
-                        .isEqualTo(-1);
-                assertThat(part.size())
-                        .as("seed %d", seed)
-                        .isLessThanOrEqualTo(wanted.length + 2 * BlockFormat.PAGE_ROWS);
+    void theBytesDependOnNeitherOrderNorPackingNorRestartsNorReusedTiles() {
+        forRandomSlides((random, batch) -> {
+            byte[] expected = Block.of(SLIDE, batch, idsOf(batch)).bytes();
+            ReadingBatch shuffled = batch.select(
+                    IntArrays.shuffle(IntStream.range(0, batch.size()).toArray(), random));
+            assertThat(addRoughly(random, batch, batch.size()).seal(buffers).bytes())
+                    .isEqualTo(expected);
+            assertThat(addRoughly(random, shuffled, batch.size()).seal(buffers).bytes())
+                    .isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void openAndClosedSlidesKnowExactlyTheirOwnReadings() {
+        forRandomSlides((random, batch) -> {
+            int saved = batch.size() * 3 / 4;
+            SlideReadings open = addRoughly(random, batch, saved);
+            Tiles closed = open.seal(buffers).tiles();
+            List<Integer> values = batch.schema().valueColumns();
+            for (int row = 0; row < batch.size(); row++) {
+                Verdict ifSaved = values.isEmpty() || random.nextBoolean() ? Verdict.DUPLICATE : Verdict.CONFLICT;
+                if (ifSaved == Verdict.CONFLICT) {
+                    batch.longs(values.get(random.nextInt(values.size())))[row] ^= 1L << random.nextInt(64);
+                }
+                int id = (int) batch.longs(1)[row];
+                assertThat(open.compare(id, batch, row)).isEqualTo(row < saved ? ifSaved : null);
+                assertThat(closed.compare(id, batch, row)).isEqualTo(row < saved ? ifSaved : null);
+            }
+        });
+    }
+
+    @Test
+    void anOpenSlideTakesHeapInProportionToItsReadings() {
+        assertThat(bytesAReading(100_000, 1)).isLessThan(5);
+        for (int stride : new int[] {2, 3, 10, 1024, 10_000}) {
+            assertThat(bytesAReading(399, stride)).isLessThan(40);
+            assertThat(bytesAReading(Math.min(100_000, 3_999_999 / stride), stride))
+                    .isLessThan(40);
+        }
+    }
+
+    private static double bytesAReading(int rows, int idStride) {
+        ReadingBatch batch = new ReadingBatch(SampleReadings.schema(1, false), rows);
+        batch.resize(rows);
+        Arrays.fill(batch.longs(0), BlockColumns.startMs(SLIDE));
+        Arrays.setAll(batch.longs(1), row -> (long) row * idStride);
+        Arrays.fill(batch.longs(2), 5);
+        BlockColumns layout = BlockColumns.of(batch.schema());
+        SlideReadings readings = new SlideReadings(layout, SLIDE, new Spares(layout));
+        readings.addAll(batch, 0, rows, idsOf(batch));
+        return (double) readings.heapBytes() / rows;
+    }
+
+    private static void forRandomSlides(BiConsumer<Random, ReadingBatch> check) {
+        for (int seed = 0; seed < 250; seed++) {
+            Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            StreamSchema schema = SampleReadings.schema(random.nextInt(3), random.nextBoolean());
+            try {
+                check.accept(random, SampleReadings.of(random, schema, 1 + random.nextInt(seed % 2 == 0 ? 5000 : 150)));
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
             }
         }
     }
 
-    @Test
-    void aColumnInPiecesIsTheWholeColumn() {
-        StreamSchema schema = schema(2, false);
-        PagedBlock block = seal(BlockColumns.of(schema), randomReadings(new SplittableRandom(1), schema, 5000));
-        for (int column : new int[] {0, 2, 3}) {
-            LongStream.Builder pieces = LongStream.builder();
-            block.forEachPiece(
-                    column, (values, count) -> Arrays.stream(values, 0, count).forEach(pieces));
-            assertThat(pieces.build().toArray()).isEqualTo(block.column(column));
+    /** Adds the first rows in pieces to tiles that have been used, between previews, packings and snapshots. */
+    private SlideReadings addRoughly(Random random, ReadingBatch batch, int rows) {
+        BlockColumns layout = BlockColumns.of(batch.schema());
+        Spares spares = new Spares(layout);
+        SlideReadings earlier = new SlideReadings(layout, SLIDE, spares);
+        ReadingBatch others = SampleReadings.of(random, batch.schema(), 1 + rows);
+        earlier.addAll(others, 0, others.size(), idsOf(others));
+        earlier.retire();
+
+        SlideReadings readings = new SlideReadings(layout, SLIDE, spares);
+        for (int from = 0, to; from < rows; from = to) {
+            to = Math.min(rows, from + 1 + random.nextInt(1 + rows / 2));
+            readings.addAll(batch, from, to, idsOf(batch));
+            switch (random.nextInt(6)) {
+                case 0 -> readings.pack(true, true);
+                case 1 -> assertThat(readings.seal(buffers).size()).isEqualTo(to);
+                case 2 -> {
+                    ByteWriter out = new ByteWriter();
+                    readings.write(out);
+                    readings = SlideReadings.read(
+                            layout, SLIDE, spares, new ByteReader(out.toBytes()), BlockStore.Kinds.ALL);
+                }
+                default -> {}
+            }
         }
+        assertThat(BitSet.valueOf(readings.keyBits(HashKeyTable.MAX_KEYS)).stream()
+                        .toArray())
+                .isEqualTo(
+                        Arrays.stream(idsOf(batch), 0, rows).sorted().distinct().toArray());
+        return readings;
     }
 
-    private static int[] keysBetween(Block block, long low, long high) {
-        long[] values = block.column(2);
-        return IntStream.range(0, block.size())
-                .filter(row -> values[row] >= low && values[row] <= high)
-                .map(row -> block.keyIds()[row])
+    private static int[] idsOf(ReadingBatch batch) {
+        return Arrays.stream(batch.longs(1), 0, batch.size())
+                .mapToInt(key -> (int) key)
                 .toArray();
     }
 
-    /** Time, key, values and sequence, in that order. */
-    static StreamSchema schema(int valueCount, boolean sequenced) {
-        List<Column> columns = new ArrayList<>(List.of(new Column("ts", ColumnType.TIMESTAMP)));
-        while (columns.size() < 2 + valueCount + (sequenced ? 1 : 0)) {
-            columns.add(new Column("c" + columns.size(), ColumnType.BIGINT));
-        }
-        return new StreamSchema(columns, 0, List.of(1), sequenced ? 2 + valueCount : -1, 1, null, 0, 0, 0);
-    }
-
-    /** The key serves as its own id. */
-    private static PagedBlock seal(BlockColumns layout, ReadingBatch batch) {
-        SlideReadings readings = new SlideReadings(layout, SLIDE, new SpareColumns());
-        for (int row = 0; row < batch.size(); row++) {
-            readings.add((int) batch.longs(1)[row], batch, row);
-        }
-        return readings.seal(new Buffers());
-    }
-
-    private static ReadingBatch randomReadings(SplittableRandom random, StreamSchema schema, int rows) {
-        ReadingBatch batch = new ReadingBatch(schema, rows);
-        int keys = 1 + ((HashKeyTable.MAX_KEYS - 1) >> random.nextInt(22));
-        int shift = random.nextInt(64);
-        // A fleet fills most of its ids, and with a step of 1 some have two readings.
-        int idStep = random.nextInt(3) == 0 ? 1 + random.nextInt(3) : 0;
-        while (batch.size() < rows) {
-            int row = batch.addRow();
-            batch.longs(0)[row] = BlockColumns.startMs(SLIDE) + random.nextInt(1000);
-            batch.longs(1)[row] = idStep > 0 ? (long) (rows - row) * idStep - random.nextInt(2) : random.nextInt(keys);
-            for (int column = 2; column < schema.columns().size(); column++) {
-                batch.longs(column)[row] = random.nextInt(3) == 0 ? 0 : random.nextLong() >> shift;
-            }
-        }
-        return batch;
-    }
-
-    private static List<long[]> rows(ReadingBatch batch) {
-        List<long[]> rows = new ArrayList<>();
-        for (int row = 0; row < batch.size(); row++) {
-            int at = row;
-            rows.add(IntStream.range(0, batch.schema().columns().size())
-                    .mapToLong(column -> batch.longs(column)[at])
-                    .toArray());
-        }
-        return rows;
-    }
-
-    private static List<long[]> rows(StreamSchema schema, Block block) {
-        return IntStream.range(0, block.size())
-                .mapToObj(row -> IntStream.range(0, schema.columns().size())
-                        .mapToLong(column -> column == 1 ? block.keyIds()[row] : block.column(column)[row])
-                        .toArray())
+    private static List<Long> cells(ReadingBatch batch, IntToLongFunction byColumn) {
+        return IntStream.range(0, batch.schema().columns().size())
+                .mapToLong(byColumn)
+                .boxed()
                 .toList();
     }
 }

@@ -43,7 +43,7 @@ class HashKeyTableTest {
 
     @Test
     void aFreedKeyIsNotFoundAmongItsNeighbours() {
-        StreamSchema schema = BlockFormatTest.schema(0, false);
+        StreamSchema schema = SampleReadings.schema(0, false);
         HashKeyTable keys = new HashKeyTable(schema, 3);
         ReadingBatch batch = new ReadingBatch(schema, 5);
         for (int key = 0; key < 5; key++) {
@@ -58,7 +58,7 @@ class HashKeyTableTest {
 
     @Test
     void aFullTableRefusesKeysUntilSomeExpire() {
-        StreamSchema schema = BlockFormatTest.schema(0, false);
+        StreamSchema schema = SampleReadings.schema(0, false);
         HashKeyTable keys = new HashKeyTable(schema, 3);
         ReadingBatch batch = new ReadingBatch(schema, 1);
         batch.addRow();

@@ -28,7 +28,7 @@ public final class GroupedValues {
 
     /** All of the column that a block is sorted by. Only the values that are asked for are decoded. */
     public static GroupedValues ofSortColumn(Block block, int column, int[] groups) {
-        return new GroupedValues(block.size(), groups, () -> block.column(column), block.byRow(column), true);
+        return new GroupedValues(block.size(), groups, block.column(column), false);
     }
 
     public static GroupedValues ofTexts(int size, int[] groups, String[] texts) {

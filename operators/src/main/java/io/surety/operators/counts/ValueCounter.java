@@ -1,0 +1,155 @@
+package io.surety.operators.counts;
+
+import io.surety.kernels.Kernels;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a slide's values, which come in any order. Small ones each have a counter, of one byte so that all stay in the
+ * processor's cache, and only the rest are sorted. One object serves slide after slide.
+ */
+final class ValueCounter {
+    /** Every counter is scanned at the end, so their number follows that of the values. */
+    private static final int COUNTERS_A_VALUE = 8;
+
+    private static final int MOST_COUNTERS = 1 << 21;
+    private static final int CARRY = 255;
+    private static final int DIGIT_BITS = 11;
+    private static final int FEWEST_FOR_RADIX = 1 << 10;
+    private static final int MOST_KEPT_OTHERS = 1 << 16;
+
+    /** The one at {@link #limit} takes the other values, which spares a branch that could not be predicted. */
+    private byte[] counters = ByteArrays.EMPTY_ARRAY;
+
+    /** A value for each time that its counter was full. */
+    private final IntArrayList carries = new IntArrayList();
+
+    private long[] marks = LongArrays.EMPTY_ARRAY;
+    private long[] others = LongArrays.EMPTY_ARRAY;
+    private long[] spare = LongArrays.EMPTY_ARRAY;
+    private int otherCount;
+    private int limit;
+    private long zeros;
+
+    void start(int expectedValues) {
+        // The last slide may have ended in an exception.
+        Arrays.fill(counters, 0, Math.min(counters.length, limit + 1), (byte) 0);
+        limit = Integer.highestOneBit(Math.clamp((long) COUNTERS_A_VALUE * expectedValues, 1, MOST_COUNTERS));
+        counters = ByteArrays.ensureCapacity(counters, limit + 1, 0);
+        carries.clear();
+        otherCount = 0;
+        zeros = 0;
+    }
+
+    void addZeros(int count) {
+        zeros += count;
+    }
+
+    void add(long[] values, int count) {
+        others = LongArrays.grow(others, otherCount + count, otherCount);
+        byte[] small = counters;
+        long[] rest = others;
+        int restCount = otherCount;
+        int end = limit;
+        for (int i = 0; i < count; i++) {
+            long value = values[i];
+            int isOther = (int) ((value | (end - 1 - value)) >> 63);
+            int slot = ((int) value & ~isOther) | (end & isOther);
+            rest[restCount] = value;
+            restCount -= isOther;
+            if (++small[slot] == 0) {
+                small[slot] = 1;
+                carries.add(slot);
+            }
+        }
+        otherCount = restCount;
+    }
+
+    /** Null if there was nothing to count. */
+    byte @Nullable [] finish(long failures) {
+        sortOthers();
+        int negatives = Pairs.firstAboveNearby(others, -1, 0, otherCount);
+        RunCounter counts = new RunCounter(otherCount + limit / COUNTERS_A_VALUE / 2, failures);
+        counts.add(others, 0, negatives);
+        drainCounters(counts);
+        counts.add(others, negatives, otherCount);
+        if (others.length + spare.length > 2 * MOST_KEPT_OTHERS) {
+            others = LongArrays.EMPTY_ARRAY;
+            spare = others;
+        }
+        return counts.finish();
+    }
+
+    private void drainCounters(RunCounter counts) {
+        Arrays.sort(carries.elements(), 0, carries.size());
+        Pairs pairs = new Pairs();
+        int carry = 0;
+        for (int bucket = Buckets.of(0); bucket < Buckets.of(limit); bucket++) {
+            int lowest = (int) Buckets.lowest(bucket);
+            int width = 1 << Buckets.widthBits(bucket);
+            drainCounters(lowest, width, pairs);
+            if (lowest == 0 && zeros > 0) {
+                pairs.counts[0] = zeros + (pairs.size == 0 ? 0 : pairs.counts[0]);
+                pairs.size = 1;
+            }
+            for (; carry < carries.size() && carries.getInt(carry) < lowest + width; carry++) {
+                pairs.counts[pairs.firstAbove((long) carries.getInt(carry) - lowest, 0, pairs.size) - 1] += CARRY;
+            }
+            counts.addBucket(bucket, pairs);
+        }
+        counters[limit] = 0;
+        limit = 0;
+    }
+
+    private void drainCounters(int lowest, int width, Pairs into) {
+        byte[] small = counters;
+        marks = LongArrays.grow(marks, Math.ceilDiv(width, Long.SIZE), 0);
+        int size = Kernels.best().markNonZero(small, lowest, width, marks);
+        into.reserve(size);
+        long[] offsets = into.offsets;
+        long[] counts = into.counts;
+        for (int word = 0, pair = 0; pair < size; word++) {
+            for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+                int offset = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                offsets[pair] = offset;
+                counts[pair++] = Byte.toUnsignedInt(small[lowest + offset]);
+                small[lowest + offset] = 0;
+            }
+        }
+        into.size = size;
+    }
+
+    private void sortOthers() {
+        long[] extremes = new long[2];
+        Kernels.best().extremes(others, 0, otherCount, extremes);
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(extremes[1] - extremes[0]);
+        if (otherCount < FEWEST_FOR_RADIX) {
+            Arrays.sort(others, 0, otherCount);
+            return;
+        }
+        spare = LongArrays.grow(spare, otherCount, 0);
+        for (int shift = 0; shift < bits; shift += DIGIT_BITS) {
+            long[] sorted = spare;
+            sortByDigit(others, otherCount, extremes[0], shift, sorted);
+            spare = others;
+            others = sorted;
+        }
+    }
+
+    private static void sortByDigit(long[] values, int count, long least, int shift, long[] into) {
+        int[] starts = new int[1 << DIGIT_BITS];
+        for (int i = 0; i < count; i++) {
+            starts[(int) ((values[i] - least) >>> shift) & (starts.length - 1)]++;
+        }
+        for (int digit = 0, sum = 0; digit < starts.length; digit++) {
+            sum += starts[digit];
+            starts[digit] = sum - starts[digit];
+        }
+        for (int i = 0; i < count; i++) {
+            into[starts[(int) ((values[i] - least) >>> shift) & (starts.length - 1)]++] = values[i];
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.surety.storage.block;
+
+import io.surety.kernels.Kernels;
+import io.surety.storage.HeapSize;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place for one reading of each of 1,024 keys. A number is its low half, with its sign, plus its high half shifted, and
+ * each half of a column exists only once something needs it. The places of absent keys may hold anything.
+ */
+final class OpenTile {
+    private static final int OBJECT_BYTES = 224;
+
+    final long[] present = new long[Tiles.WORDS];
+    private final int[] @Nullable [] lows;
+    private final int[] @Nullable [] highs;
+    private int halves;
+
+    OpenTile(int columns) {
+        lows = new int[columns][];
+        highs = new int[columns][];
+    }
+
+    boolean has(int place) {
+        return (present[place >>> 6] & 1L << place) != 0;
+    }
+
+    /** Takes a place, and says whether it was free. */
+    boolean claim(int place) {
+        long word = present[place >>> 6];
+        present[place >>> 6] = word | 1L << place;
+        return (word & 1L << place) == 0;
+    }
+
+    /** Takes the places [from, to) if all are free. */
+    boolean claim(int from, int to) {
+        for (int word = from >>> 6; word << 6 < to; word++) {
+            if ((present[word] & bitsOf(word, from, to)) != 0) {
+                return false;
+            }
+        }
+        for (int word = from >>> 6; word << 6 < to; word++) {
+            present[word] |= bitsOf(word, from, to);
+        }
+        return true;
+    }
+
+    long get(int position, int place) {
+        int[] low = lows[position];
+        int[] high = highs[position];
+        return (low == null ? 0 : low[place]) + (high == null ? 0 : (long) high[place] << Integer.SIZE);
+    }
+
+    void set(int position, int place, long value) {
+        if (lows[position] != null || value != 0) {
+            half(lows, position)[place] = (int) value;
+        }
+        if (highs[position] != null || value != (int) value) {
+            half(highs, position)[place] = (int) ((value - (int) value) >> Integer.SIZE);
+        }
+    }
+
+    /** Sets adjacent places to values[from, to), less a base. */
+    void set(int position, int firstPlace, long[] values, int from, int to, long base) {
+        if (isZero(position) && values[from] == base && Arrays.equals(values, from, to - 1, values, from + 1, to)) {
+            return;
+        }
+        boolean fit = Kernels.best().narrow(values, from, to, base, half(lows, position), firstPlace);
+        for (int i = fit && highs[position] == null ? to : from; i < to; i++) {
+            set(position, firstPlace + i - from, values[i] - base);
+        }
+    }
+
+    /** If not, the column may still be all zeros. */
+    boolean isZero(int position) {
+        return lows[position] == null;
+    }
+
+    /** Copies all of a column's places. */
+    void copy(int position, long[] into) {
+        int[] low = lows[position];
+        if (low != null && highs[position] == null) {
+            Kernels.best().widen(low, into, Tiles.KEYS);
+        } else {
+            for (int place = 0; place < Tiles.KEYS; place++) {
+                into[place] = get(position, place);
+            }
+        }
+    }
+
+    long heapBytes() {
+        return OBJECT_BYTES + halves * HeapSize.ofArray(Tiles.KEYS, Integer.BYTES);
+    }
+
+    private int[] half(int[] @Nullable [] ofColumns, int position) {
+        int[] half = ofColumns[position];
+        if (half == null) {
+            half = new int[Tiles.KEYS];
+            ofColumns[position] = half;
+            halves++;
+        }
+        return half;
+    }
+
+    /** One word's share of the places [from, to). */
+    private static long bitsOf(int word, int from, int to) {
+        return (word == from >>> 6 ? -1L << from : -1L) & (word == to >>> 6 ? ~(-1L << to) : -1L);
+    }
+}

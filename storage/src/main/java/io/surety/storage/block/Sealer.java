@@ -1,0 +1,240 @@
+package io.surety.storage.block;
+
+import io.surety.kernels.Kernels;
+import io.surety.platform.Buffers;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.Scratch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Writes a slide's readings in {@link BlockFormat}, a tile at a time. A reading is named by its source: its row if it is
+ * listed, or else the complement of its place.
+ */
+final class Sealer {
+    private static final int TILE_SHIFT = ListedRows.MILLISECOND_BITS + BlockFormat.KEY_BITS;
+    private static final int FEWEST_DEALT = 32;
+
+    /** Most seconds of a sparse stream are smaller than these arrays. */
+    private static final class Memory {
+        final long[] values = new long[2 * Tiles.KEYS];
+        final int[] firstRows = new int[Tiles.KEYS];
+    }
+
+    private final BlockColumns layout;
+    private final ListedRows listed;
+    private final int[] stamps;
+    private final ByteWriter out;
+    private final OpenTile empty;
+    private final TileColumn codec = new TileColumn();
+
+    // Of the tile at hand.
+    private final long[] present = new long[Tiles.WORDS];
+
+    /** The keys whose first reading is listed, and for each such place its row. */
+    private final long[] listedFirsts = new long[Tiles.WORDS];
+
+    private final int[] firstRows;
+    private final IntArrayList extras = new IntArrayList();
+    private OpenTile tile;
+    private long[] values;
+
+    private Sealer(BlockColumns layout, ListedRows listed, int rows, Buffers buffers) {
+        this.layout = layout;
+        this.listed = listed;
+        stamps = listed.stamps();
+        out = Scratch.writer(buffers, 256 + 2 * rows);
+        empty = new OpenTile(layout.count());
+        tile = empty;
+        Memory memory = buffers.of(Memory.class, Memory::new);
+        values = memory.values;
+        firstRows = memory.firstRows;
+    }
+
+    static byte[] seal(BlockColumns layout, PlacedRows placed, ListedRows listed, Buffers buffers) {
+        return new Sealer(layout, listed, placed.size() + listed.size(), buffers).write(placed);
+    }
+
+    private byte[] write(PlacedRows placed) {
+        int[] rows = new int[listed.size()];
+        Arrays.setAll(rows, row -> row);
+        sortByTile(rows);
+        LongArrayList entries = new LongArrayList();
+        for (int number = 0, next = 0; number < placed.numberLimit() || next < rows.length; number++) {
+            number = number < placed.numberLimit() ? number : tileOf(rows[next]);
+            int from = next;
+            while (next < rows.length && tileOf(rows[next]) == number) {
+                next++;
+            }
+            tile = Objects.requireNonNullElse(placed.tile(number), empty);
+            if (next > from || placed.tile(number) != null) {
+                merge(rows, from, next);
+                writeTile(next > from);
+                entries.add(BlockFormat.entryOf(number, out.size()));
+            }
+        }
+        return BlockFormat.join(placed.size() + listed.size(), entries, out);
+    }
+
+    /** Of all the listed rows. */
+    private void sortByTile(int[] rows) {
+        if (rows.length < FEWEST_DEALT) {
+            IntArrays.quickSort(rows, (one, other) -> tileOf(one) - tileOf(other));
+            return;
+        }
+        int last = 0;
+        for (int row = 0; row < rows.length; row++) {
+            last = Math.max(last, tileOf(row));
+        }
+        int[] starts = new int[last + 2];
+        for (int row = 0; row < rows.length; row++) {
+            starts[tileOf(row) + 1]++;
+        }
+        addUp(starts);
+        for (int row = 0; row < rows.length; row++) {
+            rows[starts[tileOf(row)]++] = row;
+        }
+    }
+
+    /** Finds each key's earliest reading among the tile's and some listed ones, and puts the rest in order. */
+    private void merge(int[] rows, int from, int to) {
+        System.arraycopy(tile.present, 0, present, 0, Tiles.WORDS);
+        Arrays.fill(listedFirsts, 0);
+        extras.clear();
+        for (int i = from; i < to; i++) {
+            int row = rows[i];
+            int place = placeOf(row);
+            long bit = 1L << place;
+            if ((present[place >>> 6] & bit) != 0) {
+                int first = (listedFirsts[place >>> 6] & bit) != 0 ? firstRows[place] : ~place;
+                if (compare(first, row) <= 0) {
+                    extras.add(row);
+                    continue;
+                }
+                extras.add(first);
+            }
+            present[place >>> 6] |= bit;
+            listedFirsts[place >>> 6] |= bit;
+            firstRows[place] = row;
+        }
+        if (extras.size() >= FEWEST_DEALT) {
+            dealExtrasByKey();
+        }
+        IntArrays.mergeSort(extras.elements(), 0, extras.size(), this::compare);
+    }
+
+    /** A key's readings mostly come in order, so this leaves a merge sort little to do. */
+    private void dealExtrasByKey() {
+        int[] sources = extras.toIntArray();
+        int[] starts = new int[Tiles.KEYS + 1];
+        for (int source : sources) {
+            starts[placeOf(source) + 1]++;
+        }
+        addUp(starts);
+        for (int source : sources) {
+            extras.elements()[starts[placeOf(source)]++] = source;
+        }
+    }
+
+    private static void addUp(int[] counts) {
+        for (int i = 0, sum = 0; i < counts.length; i++) {
+            sum += counts[i];
+            counts[i] = sum;
+        }
+    }
+
+    /** By key, and then by the columns from the last: time, sequence and values. */
+    private int compare(int one, int other) {
+        int order = placeOf(one) - placeOf(other);
+        for (int position = layout.timePosition(); order == 0 && position >= 0; position--) {
+            order = Long.compare(valueOf(position, one), valueOf(position, other));
+        }
+        return order;
+    }
+
+    private void writeTile(boolean anyListed) {
+        int firsts = 0;
+        for (long word : present) {
+            firsts += Long.bitCount(word);
+        }
+        values = LongArrays.grow(values, Tiles.KEYS + extras.size(), 0);
+        out.putVarint(firsts).putVarint(extras.size());
+        writeKeys(firsts);
+        for (int position = 0; position < layout.count(); position++) {
+            if (anyListed || !tile.isZero(position)) {
+                gather(position, firsts);
+                codec.write(out, values, firsts + extras.size());
+            } else {
+                TileColumn.writeZeros(out);
+            }
+        }
+    }
+
+    private void writeKeys(int firsts) {
+        if (firsts <= BlockFormat.MOST_LISTED_FIRSTS) {
+            for (int word = 0, row = 0; word < Tiles.WORDS; word++) {
+                for (long bits = present[word]; bits != 0; bits &= bits - 1) {
+                    values[row++] = (long) word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                }
+            }
+            TileColumn.putBits(out, values, firsts, 0, BlockFormat.KEY_BITS);
+        } else if (firsts < Tiles.KEYS) {
+            TileColumn.putBits(out, present, Tiles.WORDS, 0, Long.SIZE);
+        }
+        for (int i = 0; i < extras.size(); i++) {
+            values[i] = placeOf(extras.getInt(i));
+        }
+        TileColumn.putBits(out, values, extras.size(), 0, BlockFormat.KEY_BITS);
+    }
+
+    /** Puts a column's values in the order of the rows. */
+    private void gather(int position, int firsts) {
+        if (firsts <= BlockFormat.MOST_LISTED_FIRSTS) {
+            gatherFew(position);
+        } else {
+            tile.copy(position, values);
+            for (int word = 0; word < Tiles.WORDS; word++) {
+                for (long bits = listedFirsts[word]; bits != 0; bits &= bits - 1) {
+                    int place = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                    values[place] = valueOf(position, firstRows[place]);
+                }
+            }
+            if (firsts < Tiles.KEYS) {
+                var _ = Kernels.best().compress(values, Tiles.KEYS, present, values);
+            }
+        }
+        for (int i = 0; i < extras.size(); i++) {
+            values[firsts + i] = valueOf(position, extras.getInt(i));
+        }
+    }
+
+    private void gatherFew(int position) {
+        for (int word = 0, row = 0; word < Tiles.WORDS; word++) {
+            for (long bits = present[word]; bits != 0; bits &= bits - 1) {
+                int place = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                values[row++] = valueOf(position, (listedFirsts[word] & 1L << place) != 0 ? firstRows[place] : ~place);
+            }
+        }
+    }
+
+    private int tileOf(int row) {
+        return stamps[row] >>> TILE_SHIFT;
+    }
+
+    private int placeOf(int source) {
+        return source < 0 ? ~source : (stamps[source] >>> ListedRows.MILLISECOND_BITS) & (Tiles.KEYS - 1);
+    }
+
+    private long valueOf(int position, int source) {
+        if (source < 0) {
+            return tile.get(position, ~source);
+        }
+        return position == layout.timePosition()
+                ? stamps[source] & ListedRows.MILLISECOND_MASK
+                : listed.columns()[position][source];
+    }
+}

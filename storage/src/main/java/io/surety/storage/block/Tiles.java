@@ -1,0 +1,252 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over a block's tiles, which starts before the first. Tile n has the readings of the key ids from 1,024 n on, and
+ * those with none are left out. Its rows are each key's first reading by id, and then the others by id and time.
+ *
+ * <p>Only what is asked for is decoded. Arrays hold until the cursor moves, may be longer than the tile, and must not be
+ * changed.
+ */
+public final class Tiles {
+    public static final int KEYS = 1 << BlockFormat.KEY_BITS;
+    public static final int WORDS = KEYS / Long.SIZE;
+
+    private final BlockColumns layout;
+    private final long slide;
+    private final BlockFormat.Directory directory;
+    private final int firstIndex;
+    private final int endIndex;
+
+    /** The block's, from an offset on. */
+    private final byte[] bytes;
+
+    private final int offset;
+    private final TileColumn codec = new TileColumn();
+    private final long[] present = new long[WORDS];
+    private final long[][] columns;
+
+    /** For each column, and last for the ids, whether its array is of this tile. */
+    private final boolean[] decoded;
+
+    private int[] keyIds = IntArrays.EMPTY_ARRAY;
+    private long[] extraKeys = LongArrays.EMPTY_ARRAY;
+    private int index;
+    private int firsts;
+    private int size;
+    private int columnsStart;
+
+    Tiles(
+            BlockColumns layout,
+            long slide,
+            BlockFormat.Directory directory,
+            int firstIndex,
+            int endIndex,
+            byte[] bytes,
+            int offset) {
+        this.layout = layout;
+        this.slide = slide;
+        this.directory = directory;
+        this.firstIndex = firstIndex;
+        this.endIndex = endIndex;
+        this.bytes = bytes;
+        this.offset = offset;
+        columns = new long[layout.count()][];
+        Arrays.fill(columns, LongArrays.EMPTY_ARRAY);
+        decoded = new boolean[columns.length + 1];
+        index = firstIndex - 1;
+    }
+
+    /** Says whether there was another tile. */
+    public boolean next() {
+        return moveTo(index + 1);
+    }
+
+    /** Moves to the first tile with this number or a higher one, and says whether there is any. */
+    public boolean seek(int number) {
+        boolean there = index >= firstIndex && index < endIndex && number() == number;
+        return there || moveTo(Math.max(firstIndex, directory.indexOf(number)));
+    }
+
+    public int number() {
+        return directory.numberAt(index);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** How many keys have a reading. */
+    public int firsts() {
+        return firsts;
+    }
+
+    /** A bit for each of them. */
+    public long[] present() {
+        return present;
+    }
+
+    /** Each row's id in the partition's {@link KeyTable}. */
+    public int[] keyIds() {
+        if (!decoded[columns.length]) {
+            keyIds = IntArrays.grow(keyIds, size, 0);
+            int firstId = number() * KEYS;
+            listPresent(firstId);
+            for (int row = firsts; row < size; row++) {
+                keyIds[row] = firstId + (int) extraKeys[row - firsts];
+            }
+            decoded[columns.length] = true;
+        }
+        return keyIds;
+    }
+
+    /** Each row's value in a column that is not a key, by its index in the schema. */
+    public long[] values(int column) {
+        return columnAt(layout.positionOf(column));
+    }
+
+    /** Hands over a value column in no order, less any number of its zeros. That is quicker than {@link #values}. */
+    public void valuesLessZeros(int column, ObjIntConsumer<long[]> valuesAndCount) {
+        int position = layout.positionOf(column);
+        if (decoded[position] || column == layout.timeColumn()) {
+            valuesAndCount.accept(columnAt(position), size);
+        } else {
+            long[] values = arrayFor(position);
+            valuesAndCount.accept(values, codec.readWithoutZeros(readerAt(position), values, size));
+        }
+    }
+
+    /** DUPLICATE or CONFLICT if one of these tiles holds the identity of a row, otherwise null. Moves the cursor. */
+    @Nullable
+    Verdict compare(int keyId, ReadingBatch batch, int row) {
+        int word = keyId % KEYS / Long.SIZE;
+        if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
+            return null;
+        }
+        int saved = Long.bitCount(present[word] & ((1L << keyId) - 1));
+        for (int before = 0; before < word; before++) {
+            saved += Long.bitCount(present[before]);
+        }
+        if (compareMoments(saved, batch, row) != 0) {
+            saved = findExtra(keyId % KEYS, batch, row);
+        }
+        if (saved < 0) {
+            return null;
+        }
+        for (int position = 0; position < layout.valueCount(); position++) {
+            if (columnAt(position)[saved] != batch.longs(layout.stored()[position])[row]) {
+                return Verdict.CONFLICT;
+            }
+        }
+        return Verdict.DUPLICATE;
+    }
+
+    private int findExtra(int key, ReadingBatch batch, int row) {
+        for (int low = firsts, high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            int byKey = Long.compare(extraKeys[middle - firsts], key);
+            int order = byKey != 0 ? byKey : compareMoments(middle, batch, row);
+            if (order == 0) {
+                return middle;
+            } else if (order < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return -1;
+    }
+
+    private int compareMoments(int saved, ReadingBatch batch, int row) {
+        int byTime = Long.compare(columnAt(layout.timePosition())[saved], batch.longs(layout.timeColumn())[row]);
+        return byTime != 0 || !layout.sequenced()
+                ? byTime
+                : Long.compare(columnAt(layout.valueCount())[saved], batch.sequenceOf(row));
+    }
+
+    private boolean moveTo(int target) {
+        index = Math.min(target, endIndex);
+        if (index == endIndex) {
+            return false;
+        }
+        Arrays.fill(decoded, false);
+        ByteReader in = new ByteReader(bytes);
+        in.skip(directory.startAt(index) - offset);
+        firsts = in.getCount(KEYS);
+        int extras = in.getCount(in.remaining());
+        size = firsts + extras;
+        readPresent(in);
+        readKeys(in, extras);
+        columnsStart = in.skip(0);
+        return true;
+    }
+
+    private void readPresent(ByteReader in) {
+        if (firsts <= BlockFormat.MOST_LISTED_FIRSTS) {
+            Arrays.fill(present, 0);
+            readKeys(in, firsts);
+            for (int row = 0; row < firsts; row++) {
+                present[(int) extraKeys[row] / Long.SIZE] |= 1L << extraKeys[row];
+            }
+        } else {
+            for (int word = 0; word < WORDS; word++) {
+                present[word] = firsts == KEYS ? -1 : in.getLong();
+            }
+        }
+    }
+
+    private void readKeys(ByteReader in, int count) {
+        extraKeys = LongArrays.grow(extraKeys, count, 0);
+        TileColumn.getBits(in, extraKeys, count, 0, BlockFormat.KEY_BITS);
+    }
+
+    private void listPresent(int firstId) {
+        int[] ids = keyIds;
+        if (firsts == KEYS) {
+            for (int row = 0; row < KEYS; row++) {
+                ids[row] = firstId + row;
+            }
+            return;
+        }
+        for (int word = 0, row = 0; word < WORDS; word++) {
+            for (long bits = present[word]; bits != 0; bits &= bits - 1) {
+                ids[row++] = firstId + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+    }
+
+    private long[] columnAt(int position) {
+        if (!decoded[position]) {
+            long[] values = arrayFor(position);
+            codec.read(readerAt(position), values, size);
+            long startMs = BlockColumns.startMs(slide);
+            for (int row = position == layout.timePosition() ? 0 : size; row < size; row++) {
+                values[row] += startMs;
+            }
+            decoded[position] = true;
+        }
+        return columns[position];
+    }
+
+    private long[] arrayFor(int position) {
+        columns[position] = LongArrays.grow(columns[position], size, 0);
+        return columns[position];
+    }
+
+    private ByteReader readerAt(int position) {
+        ByteReader in = new ByteReader(bytes);
+        in.skip(columnsStart);
+        for (int before = 0; before < position; before++) {
+            codec.skip(in, size);
+        }
+        return in;
+    }
+}

@@ -1,0 +1,103 @@
+package io.surety.storage.block;
+
+import static io.surety.storage.block.SampleReadings.SLIDE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.platform.sim.SingleMachine;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BlockStoreTest {
+    private static final StreamSchema SCHEMA = SampleReadings.schema(2, true);
+
+    private final SingleMachine host = new SingleMachine(1);
+    private final SlideLog log = SlideLog.open(host.disk(), "blocks", host.loop());
+    private final BlockStore store = new BlockStore(SCHEMA, () -> log, SLIDE - 1, 1);
+
+    /** Those from which the last build with format 1 wrote the stored block. */
+    private final ReadingBatch stored = SampleReadings.of(new Random(7), SCHEMA, 1500);
+
+    @Test
+    void aSortedBlockReadsAsItsReadingsWouldNowAndAReplayKeepsWhatFollowsIt() throws IOException {
+        byte[] sorted = logSortedBlock();
+        store.addAll(stored);
+        Block tiled = store.preview(SLIDE);
+        store.closeThrough(SLIDE);
+        store.dropCaches();
+
+        assertThat(log.get(SLIDE)).isEqualTo(sorted);
+        assertThat(log.heldThrough(SLIDE)).isEqualTo(SLIDE + 5);
+        assertThat(store.sizeOf(SLIDE)).isEqualTo(stored.size());
+        assertSameTiles(store.readTiles(SLIDE, 0, 1), tiled.tiles(0, 1));
+        assertThat(store.read(SLIDE).bytes()).isEqualTo(tiled.bytes());
+        assertThat(verdictsOf(stored)).hasSize(stored.size()).containsOnly(Verdict.DUPLICATE);
+    }
+
+    @Test
+    void aSortedBlockOfAnotherHistoryIsOverruled() throws IOException {
+        var _ = logSortedBlock();
+        stored.longs(2)[0]++;
+        store.addAll(stored);
+        store.closeThrough(SLIDE);
+        store.dropCaches();
+
+        assertThat(log.heldThrough(SLIDE)).isEqualTo(SLIDE);
+        assertThat(verdictsOf(stored)).hasSize(stored.size()).containsOnly(Verdict.DUPLICATE);
+    }
+
+    /** Its directory is longer than the first read. */
+    @Test
+    void someTilesOfALargeBlockAreReadWithoutTheRest() {
+        ReadingBatch batch = SampleReadings.of(new Random(1), SCHEMA, 1);
+        for (int id = 0; id < 1_000_000; id += id % 7000 == 0 ? 3050 : 50) {
+            batch.longs(2)[0] = 31L * id % 1000;
+            store.openOrStart(SLIDE).add(id, batch, 0);
+        }
+        Block whole = store.preview(SLIDE);
+        store.closeThrough(SLIDE);
+        store.dropCaches();
+
+        for (int from = 0; from < 1000; from += 9) {
+            assertSameTiles(store.readTiles(SLIDE, from, from + from % 70), whole.tiles(from, from + from % 70));
+        }
+        assertThat(store.cachedBytes()).isZero();
+    }
+
+    private byte[] logSortedBlock() throws IOException {
+        byte[] sorted = Files.readAllBytes(Path.of("src/test/stored/format-1.block"));
+        log.append(new Span(SLIDE - 1, SLIDE + 5, List.of(new Span.Item(SLIDE, sorted))));
+        return sorted;
+    }
+
+    private List<Verdict> verdictsOf(ReadingBatch batch) {
+        int[] rows = IntStream.range(0, batch.size()).toArray();
+        int[] ids =
+                Arrays.stream(rows).map(row -> store.keys().find(batch, row)).toArray();
+        List<Verdict> verdicts = new ArrayList<>();
+        store.search(SLIDE, batch, rows, ids, (verdict, _) -> verdicts.add(verdict));
+        return verdicts;
+    }
+
+    private static void assertSameTiles(Tiles found, Tiles expected) {
+        while (expected.next()) {
+            assertThat(found.next()).isTrue();
+            assertThat(Arrays.copyOf(found.keyIds(), found.size()))
+                    .isEqualTo(Arrays.copyOf(expected.keyIds(), expected.size()));
+            assertThat(Arrays.copyOf(found.values(2), found.size()))
+                    .isEqualTo(Arrays.copyOf(expected.values(2), expected.size()));
+        }
+        assertThat(found.next()).isFalse();
+    }
+}
