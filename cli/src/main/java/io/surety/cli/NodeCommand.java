@@ -1,6 +1,5 @@
 package io.surety.cli;
 
-import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.cli.local.NodePorts;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -26,6 +26,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node. It waits for `surety init` unless it already has a cluster.")
 final class NodeCommand implements Callable<Integer> {
+    /** A hung disk or a silent peer must not keep a node from stopping. */
+    private static final long LEAVE_PATIENCE_MS = 1_000;
+
     @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
     String id = "";
 
@@ -83,13 +86,22 @@ final class NodeCommand implements Callable<Integer> {
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);
+        NodeLog log = new NodeLog();
+        CompletableFuture<Node> started = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (started.isDone()) {
+                leave(started.join());
+            }
+            log.finish();
+        }));
         HostPlatform platform = new HostPlatform(
                 directory,
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers(),
-                HostPlatform.haltAfter(new NodeLog()::finish));
+                HostPlatform.haltAfter(log::finish));
+        started.complete(start(platform, new NodeSettings(address, seeds, Server.replanner())));
         Server.start(
-                start(platform, new NodeSettings(address, seeds, Server.replanner())),
+                started.join(),
                 secrets == null ? Access.OPEN : secrets.clients(),
                 listenHost,
                 ports.http(),
@@ -98,7 +110,7 @@ final class NodeCommand implements Callable<Integer> {
 
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);
-        // A node has no orderly way to stop: every stop is a crash, so recovery is the one path and is always tested.
+        // A node only says that it is leaving, and then crashes, so recovery is the one path and is always tested.
         Thread.currentThread().join();
         return 0;
     }
@@ -129,8 +141,15 @@ final class NodeCommand implements Callable<Integer> {
         }
     }
 
+    private static void leave(Node node) {
+        var _ = node.leave()
+                .completeOnTimeout(false, LEAVE_PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> false)
+                .join();
+    }
+
     /** On the main loop, so that none of its tasks can run before the node is whole. */
-    private static Gateway start(HostPlatform platform, NodeSettings settings) {
+    private static Node start(HostPlatform platform, NodeSettings settings) {
         try {
             return CompletableFuture.supplyAsync(() -> Node.start(platform, settings), platform.mainLoop())
                     .join();

@@ -29,7 +29,6 @@ final class NodeLog {
         }
         queue.start();
         root.addAppender(queue);
-        Runtime.getRuntime().addShutdownHook(new Thread(this::finish));
     }
 
     /** A second caller waits too, or it would end the process before the first one's reason is written. */

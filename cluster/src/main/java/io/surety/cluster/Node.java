@@ -62,12 +62,21 @@ public final class Node implements Gateway {
         BackupRequests.serve(backupSteps, loop, () -> member().servingWith(), this::clusterId);
     }
 
-    /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
-    public static Gateway start(Platform platform, NodeSettings settings) {
+    /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash, with or without {@link #leave}. */
+    public static Node start(Platform platform, NodeSettings settings) {
         Node node = new Node(platform, settings);
         node.staging.whenFormed(node::becomeMember);
         node.loop.execute(node.formation::start);
         return node;
+    }
+
+    /** Tells its peers that it is about to stop, so that it can start again while one of them is down. */
+    public CompletableFuture<Boolean> leave() {
+        return Async.call(
+                loop,
+                () -> member == null
+                        ? CompletableFuture.completedFuture(false)
+                        : member.links().consensus().leave().thenApply(_ -> true));
     }
 
     @Override

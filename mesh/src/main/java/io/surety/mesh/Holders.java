@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which process holds each other node's id, and where. Once this node has let a {@link Generation} vote, or knows that
- * the controller has admitted it, it never again hears a lower one. A starting replica needs the word of every other
- * voter, so by the time that it takes part, nobody is left for an earlier process to make a majority with. The rule is
- * checked in {@code models/one-process-an-id.pml}. Used on the main loop.
+ * the controller has admitted it, it never again hears a lower one. By the time that a starting replica takes part,
+ * every majority has a voter that knows of it, and tells whoever it elects. The rule is checked in
+ * {@code models/one-process-an-id.pml}, and for five voters in {@code models/guard.pml}. Used on the main loop.
  */
 final class Holders {
     private static final Logger LOG = LoggerFactory.getLogger(Holders.class);
@@ -44,6 +44,10 @@ final class Holders {
         String address;
 
         long floor;
+
+        /** The latest generation that was heard or listed. The floor may be later, by another node's word. */
+        long located;
+
         boolean heard;
         boolean joined;
         long silentMs;
@@ -80,9 +84,12 @@ final class Holders {
     /** Takes a member as the controller admitted it. Its own messages may have told of a later process already. */
     void list(NodeAddress node, boolean confirmed) {
         Holder holder = holderOf(node.id());
-        if (confirmed && (holder.address == null || node.generation() > holder.floor)) {
+        boolean isNews = node.generation() > holder.floor
+                || (node.generation() == holder.floor && holder.located < holder.floor);
+        if (confirmed && (holder.address == null || isNews)) {
             holder.address = node.peer();
         }
+        holder.located = Math.max(holder.located, node.generation());
         raise(node.id(), node.generation());
     }
 
@@ -141,6 +148,7 @@ final class Holders {
             holder.defendedAtMs = clock.monotonicMs();
         }
         holder.address = message.address();
+        holder.located = message.generation();
         holder.heard = true;
         holder.joined = message.joined();
         holder.silentMs = 0;

@@ -32,6 +32,7 @@ public record Links(
                 fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);
         messenger.generation().beforeRaising(consensus::askAgain);
+        consensus.setGenerations(messenger.generation()::value, messenger::hearOf);
         messenger.onGone(consensus::suspect);
         Consumer<Identity> follow = identity -> {
             peers.setMembers(identity.nodes());

@@ -311,7 +311,7 @@ public final class Messenger {
         }
     }
 
-    private void hearOf(String node, long floor) {
+    void hearOf(String node, long floor) {
         if (node.equals(self.id())) {
             generation.hearOf(floor, lastAddressOf(node));
         } else {

@@ -13,6 +13,7 @@ import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Real nodes on simulated machines. */
@@ -25,7 +26,7 @@ public final class SimulatedCluster {
     private final int fanOut;
     private final int fanIn;
     private final List<NodeAddress> addresses = new ArrayList<>();
-    private final List<Gateway> gateways = new ArrayList<>();
+    private final List<Node> gateways = new ArrayList<>();
 
     public SimulatedCluster(long seed, int nodes) {
         this(seed, nodes, FileSizes.DEFAULT);
@@ -113,6 +114,11 @@ public final class SimulatedCluster {
         return addresses.size() - 1;
     }
 
+    /** What a node does at SIGTERM, before its process ends. */
+    public CompletableFuture<Boolean> leave(int node) {
+        return gateways.get(node).leave();
+    }
+
     /** Starts a new process on a machine that is down. */
     public void restart(int node) {
         gateways.set(node, boot(node));
@@ -160,7 +166,7 @@ public final class SimulatedCluster {
         return new NodeAddress(id, "http://" + host + ":7400", host + ":7401", host + ":7402", zone);
     }
 
-    private Gateway boot(int node) {
+    private Node boot(int node) {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
         return Node.start(
                 machine(node).boot(),

@@ -1,6 +1,7 @@
 package io.surety.control.lineage;
 
 import io.surety.api.NodeAddress;
+import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Token;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
@@ -31,8 +32,9 @@ final class Comparison {
     /**
      * @param askersToken what the answering node holds for the asking one, whether or not it takes that for a control node
      * @param knowsAsker false if its directory is from before the asking node was added
+     * @param sawAskerLeave whether it has run since the asking node last took part, so that no other history can have begun
      */
-    record Word(@Nullable Lineage directory, Token askersToken, boolean knowsAsker) {}
+    record Word(@Nullable Lineage directory, Token askersToken, boolean knowsAsker, boolean sawAskerLeave) {}
 
     private static final Method<String, Word> COMPARE =
             new Method<>("control.compare", Network.Lane.URGENT, Codec.STRING, Codec.json(Word.class));
@@ -87,7 +89,8 @@ final class Comparison {
         return new Word(
                 own,
                 control.joined() ? control.state().map().tokenOf(asker) : tokenIn(own, asker),
-                own == null || formation.identity().hasMember(asker));
+                own == null || formation.identity().hasMember(asker),
+                links.consensus().sawLeave(Part.CONTROL, asker));
     }
 
     private void round() {
@@ -124,10 +127,13 @@ final class Comparison {
         words.keySet().retainAll(others);
         // Any two majorities of the others share a node, and a copy that is only moving in need not be waited for.
         boolean heardEnough = 2 * words.size() > others.size() || others.isEmpty();
+        boolean vouchedFor = words.values().stream().anyMatch(Word::sawAskerLeave);
         words.put(links.self(), wordFor(links.self()));
         boolean agreed = conflict() == null;
         formation.setWithheld(!knowingLater().isEmpty() || !havingGoneBack().isEmpty());
-        if (directory.startedEmpty() || links.peers().generation().joined() || (heardEnough && agreed)) {
+        if (directory.startedEmpty()
+                || links.peers().generation().joined()
+                || ((heardEnough || vouchedFor) && agreed)) {
             passed = true;
             onPassed.run();
         } else if (heardEnough && mayGiveWay(others.size() + 1)) {

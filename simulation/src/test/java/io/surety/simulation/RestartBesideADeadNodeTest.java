@@ -1,0 +1,84 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.platform.sim.SimulatedDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A machine is dead and has not been removed, and the others are restarted. */
+class RestartBesideADeadNodeTest {
+    enum Doubt {
+        CRASH,
+        OLD_DISK,
+        EMPTY_DISK
+    }
+
+    private LiveCluster live;
+    private SimulatedCluster cluster;
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 2", "4, 1", "5, 0", "6, 4"})
+    void eachOtherNodeCanBeStoppedAndStartedInTurn(int nodes, int dead) {
+        start(nodes, (dead + 1) % nodes);
+        cluster.machine(dead).powerLoss();
+        live.run(5);
+        for (int step = 2; step < nodes; step++) {
+            for (int time = 0; time < 2; time++) {
+                int node = (dead + step) % nodes;
+                stop(node);
+                live.run(1);
+                cluster.restart(node);
+                live.runUntil("it has caught up", 10, () -> cluster.status(node).serving());
+            }
+        }
+        live.run(8);
+
+        assertThat(live.checkedLabels("t"))
+                .allMatch(label -> label.startsWith("exact"))
+                .endsWith("exact");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeWhoseDiskNobodyCanVouchForWaits(Doubt doubt) {
+        start(3, 0);
+        SimulatedDisk disk = cluster.machine(1).disk();
+        SimulatedDisk.Copy backup = disk.copy();
+        cluster.machine(2).powerLoss();
+        live.run(5);
+        switch (doubt) {
+            case CRASH -> cluster.machine(1).kill();
+            case OLD_DISK -> {
+                stop(1);
+                disk.restore(backup);
+            }
+            case EMPTY_DISK -> {
+                stop(1);
+                disk.wipe();
+            }
+        }
+        cluster.restart(1);
+        live.run(15);
+
+        assertThat(cluster.status(1).serving()).isFalse();
+        assertThat(cluster.status(1).reasons()).anyMatch(reason -> reason.contains("word from n3"));
+        cluster.restart(2);
+        cluster.awaitServing();
+        live.run(8);
+        assertThat(live.checkedLabels("t")).endsWith("exact");
+    }
+
+    private void start(int nodes, int contact) {
+        live = new LiveCluster(1, nodes);
+        cluster = live.cluster;
+        live.contact = contact;
+        live.start("t priority: 0");
+    }
+
+    private void stop(int node) {
+        live.simulation.await(cluster.leave(node));
+        cluster.machine(node).powerLoss();
+    }
+}
