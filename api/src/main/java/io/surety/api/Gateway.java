@@ -97,6 +97,9 @@ public interface Gateway {
         return ingest(streamId, partition, batch, null);
     }
 
+    /** Notes that a sender is held up with a partition's readings of these slides. Under {@code outage} they stay open for a while. */
+    CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides);
+
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 
     /** The budget to which requests and replies are charged. */

@@ -29,6 +29,11 @@ final class Lane {
     private static final long OVERLOADED_BACKOFF_NS = Duration.ofMillis(500).toNanos();
     private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
 
+    /** After so long without catching up, the lane says which seconds it is held up with, and again at each interval. */
+    private static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
+
+    private static final long NOTICE_INTERVAL_NS = Duration.ofMillis(250).toNanos();
+
     // Carrying large batches again and again would keep a struggling cluster from ever answering one.
     private static final long BACKOFF_NS_A_ROW = 2000;
     private static final int LEAST_WINDOW_ROWS = 1 << 15;
@@ -98,6 +103,8 @@ final class Lane {
     /** No batch leaves while this many rows are out. It grows with every verdict, and starts afresh at a resend. */
     private long windowRows = LEAST_WINDOW_ROWS;
 
+    private long caughtUpNs;
+    private long nextNoticeNs;
     private long nextBatchNs;
     private long backoffNs;
     private long backoffUntilNs;
@@ -112,6 +119,7 @@ final class Lane {
         this.nodes = nodes;
         this.options = options;
         this.leader = target.leader();
+        this.caughtUpNs = nodes.nowNs();
     }
 
     void dispatch() {
@@ -124,6 +132,10 @@ final class Lane {
             failAll(SuretyException.unavailable("no verdict from partition " + partition + " in "
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
                     + lastFailure));
+        }
+        if (!flights.isEmpty() && Math.max(waitedNs(), nowNs - caughtUpNs) >= HELD_UP_NS && nowNs >= nextNoticeNs) {
+            nextNoticeNs = nowNs + NOTICE_INTERVAL_NS;
+            sayWhatWaits();
         }
         if (nowNs < backoffUntilNs) {
             return;
@@ -140,11 +152,24 @@ final class Lane {
         while (predecessors.isEmpty() && flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
             MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
+                caughtUpNs = nowNs;
                 break;
             }
             flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
             nextBatchNs = nowNs + Waits.toNanos(options.batchInterval());
             send(flights.getLast());
+        }
+    }
+
+    /** Seconds close in order, so those in flight stand for the queue behind them. */
+    private void sayWhatWaits() {
+        NodeLink node = chooseNode();
+        if (node != null) {
+            List<Long> slides = flights.stream()
+                    .flatMap(flight -> flight.batch.readings.slides().stream())
+                    .distinct()
+                    .toList();
+            node.request(new Message.Waiting(streamId, partition, slides), _ -> {});
         }
     }
 

@@ -166,6 +166,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
+        return serve(requests -> requests.senderWaits(streamId, partition, slides));
+    }
+
+    @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return serve(requests -> requests.subscribe(task, query));
     }

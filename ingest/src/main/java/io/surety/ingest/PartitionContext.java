@@ -19,6 +19,11 @@ public interface PartitionContext {
         return Long.MIN_VALUE;
     }
 
+    /** Whether some readings of a slide are known to be held up on their way. Under {@code outage} it then stays open. */
+    default boolean isHeldUp(long slide) {
+        return false;
+    }
+
     /** The slides up to this one are to close, whatever a manual clock says. {@link Partition#sync} is called when it has grown. */
     default long sealedThrough() {
         return Long.MIN_VALUE;

@@ -53,7 +53,7 @@ final class Warden {
         return hold;
     }
 
-    /** When the oldest held second will close if no more readings come, or Long.MAX_VALUE while it is short. */
+    /** When the oldest held second will close if no more readings come, or Long.MAX_VALUE while it is short or held up. */
     long wakeAtMs() {
         return wakeAtMs;
     }
@@ -136,6 +136,9 @@ final class Warden {
         if (machine.allowances().isRefusing(slide)) {
             return Long.MIN_VALUE;
         }
+        if (context.isHeldUp(slide)) {
+            return Long.MAX_VALUE;
+        }
         long fromMs = lastGainMs(slide, outcome.own(), outcome.all(), below);
         if (slide == shortSlide) {
             fromMs = Math.max(fromMs, shortUntilMs);
@@ -167,7 +170,8 @@ final class Warden {
             long next = last + 1;
             Debts debts = rolls.debts(next, next, rhythms, nowMs);
             Roll own = rolls.of(debts);
-            if (!inquiry.isPlainlyWhole(debts, own, below)
+            if (context.isHeldUp(next)
+                    || !inquiry.isPlainlyWhole(debts, own, below)
                     || lastGainMs(next, own, own, below) + machine.timetable().latenessMs(next) > machine.clockMs()) {
                 break;
             }

@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +93,19 @@ public final class ReadingBatch {
     /** The time of its latest row, or Long.MIN_VALUE. */
     public long latestMs() {
         return Arrays.stream(longs(schema.timeColumn()), 0, size).max().orElse(Long.MIN_VALUE);
+    }
+
+    /** The slides of its rows, each once. */
+    public List<Long> slides() {
+        long[] timesMs = longs(schema.timeColumn());
+        Set<Long> slides = new LinkedHashSet<>();
+        for (int row = 0; row < size; row++) {
+            long slide = StreamSchema.slideOf(timesMs[row]);
+            if (row == 0 || slide != StreamSchema.slideOf(timesMs[row - 1])) {
+                slides.add(slide);
+            }
+        }
+        return List.copyOf(slides);
     }
 
     public int size() {

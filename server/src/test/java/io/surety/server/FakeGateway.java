@@ -72,6 +72,7 @@ final class FakeGateway implements Gateway {
             10_000,
             600_000);
 
+    final Set<Long> awaitedSlides = ConcurrentHashMap.newKeySet();
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
@@ -227,6 +228,12 @@ final class FakeGateway implements Gateway {
             throw new SentBackException(verdicts.build(batch.size()), sentBack);
         }
         return verdicts.build(batch.size());
+    }
+
+    @Override
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
+        awaitedSlides.addAll(slides);
+        return completedFuture(null);
     }
 
     @Override

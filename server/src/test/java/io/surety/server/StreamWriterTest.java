@@ -143,6 +143,25 @@ class StreamWriterTest {
     }
 
     @Test
+    void namesTheSecondsThatItIsHeldUpWith() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> gate);
+        ReadingBatch batch = readings(1, 1);
+        batch.longs(0)[0] = 4_500;
+        CompletableFuture<Verdicts> answer = writer.send(batch);
+        while (cluster.gateways.stream().allMatch(gateway -> gateway.awaitedSlides.isEmpty())) {
+            Thread.sleep(10);
+        }
+        gate.complete(null);
+
+        assertThat(answer.join().of(0).refused()).isFalse();
+        assertThat(cluster.gateways)
+                .flatExtracting(gateway -> gateway.awaitedSlides)
+                .containsOnly(5L);
+    }
+
+    @Test
     void saysFutureIfEveryAttemptCarriedASightingBeforeTheRow() throws IOException {
         assertThat(resendAsFuture(1999).join().of(0)).isEqualTo(Verdict.FUTURE);
     }

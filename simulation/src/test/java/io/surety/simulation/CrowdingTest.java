@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What must go on while other work takes all the CPU. Each case has a twin, on the same machines, with no crowd. */
 class CrowdingTest {
@@ -178,15 +177,29 @@ class CrowdingTest {
 
     /** Cold code is many times slower at first. */
     @Test
-    @ExpectedToFail("readings that are pushed back for longer than the lateness are late")
     void aColdStartRefusesNoReading() {
         LiveCluster live = new LiveCluster(1, 3);
-        live.start("a priority: 0");
+        live.streamField = "outage: {below: 0.95, lateness: 15m}";
+        live.begin("a priority: 0");
         setCosts(live.cluster, 300_000, 300_000);
         live.simulation.runFor(10_000);
         setCosts(live.cluster, 0, 0);
         live.simulation.runFor(10_000);
         assertThat(live.refused()).isZero();
+
+        live.run(5);
+        assertThat(live.checkedLabels("a"))
+                .allMatch(label -> label.startsWith("exact"))
+                .endsWith("exact");
+    }
+
+    @Test
+    void aPausedNodeHoldsNoSecond() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.streamField = "outage: {below: 0.95, lateness: 15m}";
+        live.start("a priority: 0");
+
+        assertThat(live.delaysMsUnderPauses("a", 12)).hasSizeGreaterThan(24).allMatch(delayMs -> delayMs < 500);
     }
 
     private static int refusedWithPartitions(int partitions, int stepUs) {

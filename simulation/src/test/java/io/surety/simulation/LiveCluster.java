@@ -106,12 +106,17 @@ final class LiveCluster {
     }
 
     void start(String... tasks) {
+        begin(tasks);
+        run(15);
+    }
+
+    /** Returns as the first readings are sent. */
+    void begin(String... tasks) {
         apply(tasks);
         StreamRoute route = simulation.await(cluster.gateway(contact).route("readings"));
         simulation.runFor(1_200 - simulation.nowMs() % 1000);
         sendEverySecond(route);
         from = simulation.nowMs() / 1000 + 2;
-        run(15);
     }
 
     ClusterStatus status() {

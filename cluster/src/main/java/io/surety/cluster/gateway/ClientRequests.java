@@ -54,6 +54,7 @@ public final class ClientRequests {
     private final ControlView control;
     private final Subscriptions subscriptions;
     private final IngestRouter router;
+    private final WaitingSenders waiting;
     private final PartitionSync partitions;
     private final Announcer announcer;
 
@@ -66,6 +67,7 @@ public final class ClientRequests {
         this.announcer = new Announcer(links, control);
         this.subscriptions = new Subscriptions(services);
         this.router = new IngestRouter(links, control);
+        this.waiting = new WaitingSenders(links, control);
     }
 
     public CompletableFuture<Manifest> manifest() {
@@ -175,6 +177,11 @@ public final class ClientRequests {
         });
     }
 
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
+        control.map().stream(streamId).ifPresent(stream -> waiting.note(stream, partition, slides));
+        return CompletableFuture.completedFuture(null);
+    }
+
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         StreamEntry known = control.map().stream(streamId).orElse(null);
         if (known != null && known.start() != null) {
@@ -207,10 +214,13 @@ public final class ClientRequests {
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
         String pushBack = control.map().pushedBack().get(stream.id());
-        if (pushBack != null) {
-            throw new SuretyException(ErrorCode.OVERLOADED, pushBack);
-        }
-        return router.ingest(stream, partition, batch, waited);
+        return waiting.watch(
+                stream,
+                partition,
+                batch,
+                pushBack == null
+                        ? router.ingest(stream, partition, batch, waited)
+                        : CompletableFuture.failedFuture(new SuretyException(ErrorCode.OVERLOADED, pushBack)));
     }
 
     /** Completes once every partition judges by a stream's change, with the slide from which all of them do. */

@@ -1,5 +1,6 @@
 package io.surety.cluster.hosting;
 
+import io.surety.cluster.partition.AwaitedSlides;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.partition.SpillFiles;
 import io.surety.cluster.range.RangeHost;
@@ -60,6 +61,12 @@ final class ReplicaCalls {
                         at(new Work.Task(request.taskId())),
                         PartitionHost.class,
                         host -> host.rowsReached(request)));
+        rpc.serve(AwaitedSlides.NOTICE, notice -> {
+            if (hosted.get(notice.blocks().toString()) instanceof PartitionHost host) {
+                host.awaited().add(notice.slides());
+            }
+            return CompletableFuture.completedFuture(true);
+        });
         rpc.serve(PartitionCalls.NEXT_ROWS, this::nextRows);
         rpc.serve(
                 RangeCalls.OVERLAY,

@@ -39,6 +39,7 @@ final class ClusterContext implements PartitionContext {
     private final PartitionHeap.Account heap;
     private final int number;
     private final BatchQueue batches;
+    private final AwaitedSlides awaited;
     private final LongSupplier closedThrough;
     private final Map<Long, Long> closedBeforeJoin;
     private final long closedAtStart;
@@ -67,6 +68,7 @@ final class ClusterContext implements PartitionContext {
         this.closedBeforeJoin = closedBeforeJoin;
         this.closedThrough = closedThrough;
         this.batches = batches;
+        this.awaited = new AwaitedSlides(links.platform().clock());
         this.heap = heap;
         this.number = number;
         this.links = links;
@@ -115,6 +117,15 @@ final class ClusterContext implements PartitionContext {
         return hasLostSlides()
                 ? ClusterClock.UNKNOWN
                 : state.clockMs(stream, links.clock().atMs(batches.takenBeforeMs()));
+    }
+
+    AwaitedSlides awaited() {
+        return awaited;
+    }
+
+    @Override
+    public boolean isHeldUp(long slide) {
+        return awaited.contains(slide);
     }
 
     @Override

@@ -124,6 +124,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         });
     }
 
+    public AwaitedSlides awaited() {
+        return context.awaited();
+    }
+
     @Override
     public Loop loop() {
         return loop;

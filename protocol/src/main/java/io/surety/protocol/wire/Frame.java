@@ -35,6 +35,7 @@ public record Frame(long requestId, Message message) {
     private static final int JUDGED = 6;
     private static final int FAILURE = 7;
     private static final int HELLO = 8;
+    private static final int WAITING = 16;
 
     /** How many of a stream's readings surely fit in one frame. */
     public static int maxRows(StreamSchema schema) {
@@ -64,6 +65,11 @@ public record Frame(long requestId, Message message) {
                         .putBytes(ingest.batch());
                 write(out, ingest.since()).putBoolean(ingest.whole());
             }
+            case Message.Waiting waiting ->
+                RouteCodec.writeList(
+                        out.putByte(WAITING).putVarint(waiting.streamId()).putVarint(waiting.partition()),
+                        waiting.slides(),
+                        out::putSigned);
             case Message.Judged judged ->
                 out.putByte(JUDGED).putBytes(judged.verdicts().encode());
             case Message.Failure failure ->
@@ -97,6 +103,9 @@ public record Frame(long requestId, Message message) {
             case INGEST ->
                 new Message.Ingest(
                         in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes(), readSighting(in), readFlag(in));
+            case WAITING ->
+                new Message.Waiting(
+                        in.getVarint(), in.getCount(Integer.MAX_VALUE), RouteCodec.readList(in, in::getSigned));
             case JUDGED -> new Message.Judged(Verdicts.decode(in.getBytes()));
             case FAILURE -> new Message.Failure(ErrorCode.ofWireName(in.getString()), in.getString());
             default -> throw new MalformedBytesException("unknown kind of message " + kind);

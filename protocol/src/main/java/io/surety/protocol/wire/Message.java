@@ -5,6 +5,7 @@ import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import java.util.List;
 
 /** What a {@link Frame} carries. Each request gets one reply, in any order. */
 public sealed interface Message {
@@ -38,6 +39,9 @@ public sealed interface Message {
      * @param whole whether the sender had every row before it asked for the sighting, with {@code latestClock}
      */
     record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) implements Message {}
+
+    /** Says that the sender is held up with a partition's readings of these slides. The reply is a {@link Pong}. */
+    record Waiting(long streamId, int partition, List<Long> slides) implements Message {}
 
     /** The verdicts of an {@link Ingest}. */
     record Judged(Verdicts verdicts) implements Message {}

@@ -96,12 +96,12 @@ final class RouteCodec {
                 timeAndKind < columns.size() ? StreamSchema.Kind.STREAM : StreamSchema.Kind.TABLE);
     }
 
-    private static <T> void writeList(ByteWriter out, List<T> list, Consumer<T> writeOne) {
+    static <T> void writeList(ByteWriter out, List<T> list, Consumer<T> writeOne) {
         out.putVarint(list.size());
         list.forEach(writeOne);
     }
 
-    private static <T> List<T> readList(ByteReader in, Supplier<T> readOne) {
+    static <T> List<T> readList(ByteReader in, Supplier<T> readOne) {
         return Stream.generate(readOne).limit(in.getCount(in.remaining())).toList();
     }
 }

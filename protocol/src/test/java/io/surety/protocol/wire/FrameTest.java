@@ -39,6 +39,7 @@ class FrameTest {
             new Message.Route(
                     StreamRoute.even(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2")), new Sighting(-5, 1)),
             new Message.Ingest(7, 1, new byte[] {1, 2, 3}, new Sighting(Long.MIN_VALUE, 2), true),
+            new Message.Waiting(7, 1, List.of(-3L, 1_800_000_000L)),
             new Message.Judged(
                     new Verdicts.Builder().add(2, Verdict.LATE, "closed").build(5)),
             new Message.Failure(ErrorCode.OVERLOADED, "full"));

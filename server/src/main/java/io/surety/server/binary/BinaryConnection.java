@@ -156,6 +156,12 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                                 ingest.batch(),
                                 new Waited.OnTheWay(ingest.since(), ingest.whole()))
                         .thenApply(Message.Judged::new);
+            case Message.Waiting waiting ->
+                gateway.senderWaits(
+                                ScopedId.resolve(gateway.clusterId(), waiting.streamId()),
+                                waiting.partition(),
+                                waiting.slides())
+                        .thenApply(_ -> new Message.Pong());
             default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
         };
     }

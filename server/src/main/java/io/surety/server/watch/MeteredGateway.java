@@ -189,6 +189,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
+        return node.senderWaits(streamId, partition, slides);
+    }
+
+    @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return node.subscribe(task, query);
     }

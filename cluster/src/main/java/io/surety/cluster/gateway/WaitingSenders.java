@@ -1,0 +1,148 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.partition.AwaitedSlides;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Links;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells partitions which seconds have readings that are held up on their way, so that a stream with {@code outage} waits
+ * for them. All replicas hear it, since an overload is when leaders change. Used on the main loop.
+ */
+final class WaitingSenders {
+    private static final long ROUND_MS = 250;
+
+    /** In rounds and not in time: after this node has been paused, its senders have long gone to another. */
+    private static final int SLOW_ROUNDS = 3;
+
+    private record Target(long streamId, int partition) {}
+
+    private static final class Pending {
+        final StreamEntry stream;
+        final int partition;
+        final byte[] batch;
+        final CompletableFuture<?> verdicts;
+        int rounds;
+
+        @Nullable
+        List<Long> slides;
+
+        Pending(StreamEntry stream, int partition, byte[] batch, CompletableFuture<?> verdicts) {
+            this.stream = stream;
+            this.partition = partition;
+            this.batch = batch;
+            this.verdicts = verdicts;
+        }
+
+        boolean isHeldUp() {
+            return switch (verdicts.state()) {
+                case RUNNING -> rounds >= SLOW_ROUNDS;
+                case FAILED ->
+                    verdicts.exceptionNow() instanceof SuretyException failure
+                            && failure.code() == ErrorCode.OVERLOADED;
+                case SUCCESS, CANCELLED -> false;
+            };
+        }
+
+        List<Long> slides() {
+            try {
+                slides = slides == null
+                        ? ReadingBatch.decode(stream.schema(), batch).slides()
+                        : slides;
+            } catch (MalformedBytesException _) {
+                slides = List.of();
+            }
+            return slides;
+        }
+    }
+
+    private final Links links;
+    private final ControlView control;
+    private final List<Pending> pending = new ArrayList<>();
+    private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
+    private boolean roundIsDue;
+
+    WaitingSenders(Links links, ControlView control) {
+        this.links = links;
+        this.control = control;
+    }
+
+    /** A batch counts as held up if its verdicts are slow, or if it is pushed back. */
+    <T> CompletableFuture<T> watch(StreamEntry stream, int partition, byte[] batch, CompletableFuture<T> verdicts) {
+        if (longestHoldMs(stream) > 0) {
+            pending.add(new Pending(stream, partition, batch, verdicts));
+            scheduleRound();
+        }
+        return verdicts;
+    }
+
+    void note(StreamEntry stream, int partition, List<Long> slides) {
+        long now = links.clock().nowMs() / 1000;
+        for (long slide : slides) {
+            if (slide <= now + 1 && slide >= now - longestHoldMs(stream) / 1000 && longestHoldMs(stream) > 0) {
+                untold.computeIfAbsent(new Target(stream.id(), partition), _ -> new TreeSet<>())
+                        .add(slide);
+                scheduleRound();
+            }
+        }
+    }
+
+    private static long longestHoldMs(StreamEntry stream) {
+        var outage = stream.definition().outage();
+        return outage != null && stream.definition().wallClock() ? outage.latenessMs() : 0;
+    }
+
+    private void scheduleRound() {
+        if (!roundIsDue) {
+            roundIsDue = true;
+            links.platform().mainLoop().schedule(ROUND_MS, this::round);
+        }
+    }
+
+    private void round() {
+        pending.removeIf(batch -> {
+            boolean answered = batch.verdicts.isDone();
+            batch.rounds++;
+            if (batch.isHeldUp()) {
+                note(batch.stream, batch.partition, batch.slides());
+            }
+            return answered;
+        });
+        untold.forEach((target, slides) ->
+                control.map().stream(target.streamId).ifPresent(stream -> tell(stream, target.partition, slides)));
+        untold.clear();
+        roundIsDue = false;
+        if (!pending.isEmpty()) {
+            scheduleRound();
+        }
+    }
+
+    /** Around a split, the rows may belong to the partition's parent or children. */
+    private void tell(StreamEntry stream, int number, SortedSet<Long> slides) {
+        HashRange keys = stream.partition(number).map(PartitionEntry::keys).orElse(HashRange.ALL);
+        for (PartitionEntry partition : stream.partitions()) {
+            if (partition.keys().overlaps(keys)) {
+                var notice =
+                        new AwaitedSlides.Notice(FeedId.blocks(stream.id(), partition.number()), List.copyOf(slides));
+                for (String node : partition.placement().replicas()) {
+                    var _ = links.rpc().call(node, AwaitedSlides.NOTICE, notice);
+                }
+            }
+        }
+    }
+}
