@@ -73,6 +73,7 @@ public final class Scenario {
         machines = new Machines(calls, history);
         faults = new Faults(calls, machines, random);
         clients = new Clients(calls, history);
+        faults.onStrike(() -> history.faultsAtMs.add(calls.nowMs()));
         machines.onCut(clients::linksWereCut);
     }
 

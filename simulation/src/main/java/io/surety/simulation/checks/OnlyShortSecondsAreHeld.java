@@ -71,14 +71,19 @@ final class OnlyShortSecondsAreHeld {
         }
     }
 
-    /** Until a leader has logged its close, a second takes readings. One that saved a reading was at work. */
+    /** Until a leader has logged its close, a second takes readings. One that saved a reading was at work until the next fault. */
     private boolean hadTimeToClose(Attempt attempt, Place place) {
         long dueAtMs = LateReadingsAreRefused.dueAtMs(history, attempt.slide());
         return history.attempts.stream()
                 .anyMatch(other -> other.verdict() == Verdict.SAVED
                         && other.earliestClockMs() >= dueAtMs
                         && other.latestClockMs() + DECISION_MS < attempt.earliestClockMs()
+                        && !wasInterrupted(other.latestClockMs() - History.CLOCK_ERROR_MS)
                         && Place.of(history, other.reading(), other.slide()).partition() == place.partition());
+    }
+
+    private boolean wasInterrupted(long fromMs) {
+        return !history.faultsAtMs.subSet(fromMs, fromMs + DECISION_MS).isEmpty();
     }
 
     /** By the count, for a hold that has begun to run out, or else by the brute force on what had surely come. */

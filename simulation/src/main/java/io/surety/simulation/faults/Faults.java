@@ -31,6 +31,7 @@ public final class Faults {
     private final int meanGapMs;
     private final int nodeWithBadClock;
     private final Map<Fault, Long> struck = new EnumMap<>(Fault.class);
+    private Runnable onStrike = () -> {};
     private long lastStrikeMs;
     private long overAtMs;
     private boolean longOutageDue;
@@ -82,6 +83,10 @@ public final class Faults {
     /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
     public boolean over() {
         return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over() && reshaping.over();
+    }
+
+    public void onStrike(Runnable listener) {
+        onStrike = listener;
     }
 
     public Map<Fault, Long> struck() {
@@ -165,6 +170,7 @@ public final class Faults {
                 + order.stream().map(calls.cluster()::id).toList());
         struck.merge(fault, 1L, Long::sum);
         overAtMs = Math.max(overAtMs, calls.nowMs() + ms);
+        onStrike.run();
         inflict(fault, order, ms);
     }
 

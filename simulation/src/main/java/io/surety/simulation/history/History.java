@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Everything that a scenario's clients sent and got. Times are true wall times. */
 public final class History {
@@ -36,6 +38,9 @@ public final class History {
     public final List<Session> sessions = new ArrayList<>();
     public final List<CutOff> cutOffs = new ArrayList<>();
     public final List<Deletion> deletions = new ArrayList<>();
+
+    /** When each fault began. */
+    public final NavigableSet<Long> faultsAtMs = new TreeSet<>();
 
     /** The nodes that each process has named in its status. */
     public final Map<Gateway, List<String>> listedMembers = new HashMap<>();
