@@ -1,6 +1,6 @@
 # A cold start gets on-time readings refused
 
-**Three causes are mended, and the symptom can still be had.** It was found by a reading of our own notes, with [too many partitions](too-many-partitions.md).
+**Three causes were mended here, and [the last](held-up-readings.md) later.** It was found by a reading of our own notes, with [too many partitions](too-many-partitions.md).
 
 ## How it showed
 
@@ -34,7 +34,7 @@ in the first seconds the backlog was in the client, and the leaders had refused 
 ## Tests
 
 `CrowdingTest.aBatchIsJudgedByWhenItReachedABusyLeader`, `savingGoesOnWhereEveryBatchWaitsForOverASecond` and `OutboxTest` failed without their fixes.
-`CrowdingTest.aColdStartRefusesNoReading`, whose every step takes 300 ms for 10 s, is still expected to fail.
+`CrowdingTest.aColdStartRefusesNoReading`, whose every step takes 300 ms for 10 s, still failed.
 
 ## Cost
 
