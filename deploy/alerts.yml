@@ -31,7 +31,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Some data has fewer than three copies
+          summary: Some data has too few copies
           description: "`surety status` names the nodes that lack copies."
 
       # The recent results span a minute, so a single late one does not last the two.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param serving whether this node has caught up, so that another may be restarted
  * @param healthy whether clients should use it: it has caught up, but for any tasks that lack heap
  * @param reasons why it has not caught up
+ * @param survive how many nodes the cluster is set to survive the loss of
+ * @param computing how many of a partition's replicas are to run its operators
+ * @param canLose how many it could lose just now; 0 while that is not known
  * @param diskFreeBytes on this node
  */
 public record ClusterStatus(
@@ -24,6 +27,9 @@ public record ClusterStatus(
         List<String> reasons,
         @Nullable String cluster,
         boolean singleMachine,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int survive,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int computing,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int canLose,
         @Nullable String controller,
         List<NodeStatus> nodes,
         List<StreamStatus> streams,
@@ -79,6 +85,7 @@ public record ClusterStatus(
      * @param state preparing while it copies from its parent, then current, and retired once it is split
      * @param afterSlide it answers for its keys past this slide; null if from the start, or while preparing
      * @param lastSlide null until it is retired
+     * @param storing those of its replicas that run no operators
      */
     public record PartitionStatus(
             int partition,
@@ -87,6 +94,7 @@ public record ClusterStatus(
             @Nullable Long afterSlide,
             @Nullable Long lastSlide,
             List<String> replicas,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> storing,
             @Nullable String leader) {}
 
     /**

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Gateway {
     /** Forms a cluster of these nodes, this one among them. Refused if any of them already belongs to one. */
-    CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine);
+    CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy);
+
+    default CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
+        return form(nodes, singleMachine, Redundancy.usualFor(nodes.size()));
+    }
 
     /**
      * Declares that some nodes will never return, so that the others stop waiting for them and rebuild their copies. It is
@@ -36,6 +40,13 @@ public interface Gateway {
 
     default CompletableFuture<Void> drainNode(String id, boolean drain) {
         return ticket().thenCompose(ticket -> drainNode(id, drain, ticket));
+    }
+
+    /** Changes what the cluster is to survive. A raised setting holds once the status says that it could lose so many. */
+    CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket);
+
+    default CompletableFuture<Void> survive(Redundancy redundancy) {
+        return ticket().thenCompose(ticket -> survive(redundancy, ticket));
     }
 
     CompletableFuture<Manifest> manifest();

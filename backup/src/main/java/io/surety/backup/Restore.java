@@ -1,6 +1,7 @@
 package io.surety.backup;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlSnapshot;
 import io.surety.control.catalog.Backups;
@@ -52,6 +53,7 @@ public final class Restore {
     private final BackupIndex index;
     private final ControlSnapshot control;
     private final boolean singleMachine;
+    private final @Nullable Integer survive;
     private final CopyProgress progress;
     private final Map<String, Errand.Line> linesById = new HashMap<>();
     private long sentBytes;
@@ -63,6 +65,7 @@ public final class Restore {
             RandomGenerator random,
             BackupIndex.Source source,
             boolean singleMachine,
+            @Nullable Integer survive,
             CopyProgress progress) {
         this.loop = loop;
         this.errand = new Errand(loop, clock);
@@ -75,6 +78,7 @@ public final class Restore {
                 .orElseThrow(() -> BackupIndex.damaged("it lists no control state"))
                 .readFrom(source));
         this.singleMachine = singleMachine;
+        this.survive = survive;
         this.progress = progress;
     }
 
@@ -87,7 +91,7 @@ public final class Restore {
                 Async.call(loop, () -> askAll(lines, RestoreSteps.BEGIN, FIRST_PATIENCE_MS)),
                 _ -> offersOf(lines));
         return Async.then(loop, offered, offers -> {
-            Founders.requireFit(addressesIn(offers), singleMachine);
+            Founders.requireFit(addressesIn(offers), singleMachine, redundancyOf(offers.size()));
             IntStream.range(0, lines.size())
                     .forEach(node -> linesById.put(offers.get(node).address().id(), lines.get(node)));
             Map<String, List<String>> holders = Part.allOf(plan(offers, offers).map()).stream()
@@ -115,7 +119,9 @@ public final class Restore {
                         ControlCalls.GROUP,
                         control.with(state),
                         map.control().replicas()),
-                _ -> founder.call(RestoreSteps.FORM, new RestoreSteps.Form(clusterId, singleMachine, map.nodes()))
+                _ -> founder.call(
+                                RestoreSteps.FORM,
+                                new RestoreSteps.Form(clusterId, singleMachine, map.redundancy(), map.nodes()))
                         .thenApply(_ -> map));
     }
 
@@ -130,11 +136,21 @@ public final class Restore {
                 .toList();
         return Restoration.of(
                 saved,
-                Identity.founding(clusterId, singleMachine, addressesIn(offers)),
+                Identity.founding(clusterId, singleMachine, addressesIn(offers), redundancyOf(offers.size())),
                 offers.stream()
                         .collect(Collectors.toMap(offer -> offer.address().id(), RestoreSteps.Offer::size)),
                 gaps,
                 nowMs);
+    }
+
+    /** Unless told, it survives what a new cluster would, or what the old one did if that is more and the nodes allow. */
+    private Redundancy redundancyOf(int nodes) {
+        Redundancy usual = Redundancy.usualFor(nodes);
+        Redundancy saved = control.state().map().redundancy();
+        boolean kept = survive == null
+                ? saved.survive() >= usual.survive() && saved.voters() <= nodes
+                : survive == saved.survive();
+        return kept ? saved : usual.unless(survive, null);
     }
 
     private Backups.Gap gapOf(ClusterMap map, StreamEntry stream, long nowMs) {

@@ -1,6 +1,7 @@
 package io.surety.backup;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.NodeSize;
 import io.surety.mesh.Codec;
 import java.util.List;
@@ -24,7 +25,7 @@ final class RestoreSteps {
         }
     }
 
-    record Form(long clusterId, boolean singleMachine, List<NodeAddress> nodes) {}
+    record Form(long clusterId, boolean singleMachine, Redundancy redundancy, List<NodeAddress> nodes) {}
 
     private static final Codec<List<NodeAddress>> ADDRESSES = new Codec<NodeAddress>(
                     (out, node) -> out.putString(node.id())
@@ -64,9 +65,17 @@ final class RestoreSteps {
     static final Step<Form, Boolean> FORM = new Step<>(
             "form",
             new Codec<>(
-                    (out, form) ->
-                            ADDRESSES.write(out.putLong(form.clusterId).putBoolean(form.singleMachine), form.nodes),
-                    in -> new Form(in.getLong(), in.getBoolean(), ADDRESSES.read(in))),
+                    (out, form) -> ADDRESSES.write(
+                            out.putLong(form.clusterId)
+                                    .putBoolean(form.singleMachine)
+                                    .putByte(form.redundancy.survive())
+                                    .putByte(form.redundancy.computing()),
+                            form.nodes),
+                    in -> new Form(
+                            in.getLong(),
+                            in.getBoolean(),
+                            new Redundancy(in.getByte(), in.getByte()),
+                            ADDRESSES.read(in))),
             Codec.BOOLEAN);
 
     private RestoreSteps() {}

@@ -119,7 +119,7 @@ public final class Staging {
         return Async.then(
                 platform.mainLoop(),
                 Async.call(loop, () -> offer(form.clusterId())),
-                _ -> formation.form(form.nodes(), form.singleMachine(), form::clusterId));
+                _ -> formation.form(form.nodes(), form.singleMachine(), form.redundancy(), form::clusterId));
     }
 
     /** The node holds nothing yet that a failed write could leave in doubt, so it says why, and need not halt. */

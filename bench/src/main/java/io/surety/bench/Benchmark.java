@@ -117,7 +117,7 @@ public final class Benchmark {
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
                 LocalCluster cluster = site.localCluster().orElseThrow();
-                faults.inflict(cluster, settings.faults(), settings.seed(), progress);
+                faults.inflict(cluster, settings, progress);
             }
             if (settings.scenario() == Scenario.RECONNECT) {
                 report.put("reconnect_ms", session.reconnectHomes());

@@ -3,20 +3,31 @@ package io.surety.bench;
 import io.surety.bench.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Single-node faults, one at a time: each node is paused, then each is killed and restarted, and so on. */
+/** One fault at a time: each node is paused, then each is killed and restarted, and so on. Pairs are also emptied. */
 final class Faults {
     /** What the cluster is going through. */
     enum Phase {
         PAUSE,
         KILL,
         REJOIN
+    }
+
+    private enum Blow {
+        PAUSING,
+        KILLING,
+        EMPTYING
     }
 
     private static final Duration PAUSE = Duration.ofSeconds(2);
@@ -32,31 +43,49 @@ final class Faults {
 
     private final NavigableMap<Long, Phase> phaseByStartMs = new TreeMap<>();
 
-    void inflict(LocalCluster cluster, int count, long seed, Consumer<String> progress)
+    void inflict(LocalCluster cluster, Settings settings, Consumer<String> progress)
             throws IOException, InterruptedException {
-        SplittableRandom random = new SplittableRandom(seed);
-        int nodes = cluster.urls().size();
+        SplittableRandom random = new SplittableRandom(settings.seed());
+        boolean pairs = settings.scenario() == Scenario.PAIRS;
+        List<List<Integer>> victims = victims(cluster.urls().size(), pairs);
+        int count = settings.faults();
         for (int fault = 0; fault < count; fault++) {
             // A fault costs most when it strikes at a close, so every other one is aimed there.
             Thread.sleep(REST);
             int atMs = fault % 2 == 0 ? random.nextInt(EARLIEST_AIM_MS, LATEST_AIM_MS) : random.nextInt(1000);
             Thread.sleep(Math.floorMod(atMs - System.currentTimeMillis(), 1000));
-            int node = fault % nodes;
-            boolean pause = fault / nodes % 2 == 0;
-            progress.accept("fault " + (fault + 1) + " of " + count + ": " + (pause ? "pausing " : "killing ")
-                    + cluster.urls().get(node));
+            List<Integer> struck = victims.get(fault % victims.size());
+            Blow blow = Blow.values()[fault / victims.size() % (pairs ? 3 : 2)];
+            boolean pause = blow == Blow.PAUSING;
+            progress.accept(
+                    "fault " + (fault + 1) + " of " + count + ": " + blow.name().toLowerCase(Locale.ROOT) + " "
+                            + struck.stream().map(cluster.urls()::get).collect(Collectors.joining(" and ")));
             begin(pause ? Phase.PAUSE : Phase.KILL);
             if (pause) {
-                cluster.pause(node, PAUSE);
+                cluster.pause(struck, PAUSE);
             } else {
-                cluster.kill(node);
+                struck.forEach(cluster::kill);
                 Thread.sleep(DOWN);
                 begin(Phase.REJOIN);
-                cluster.restart(node);
+                for (int node : struck) {
+                    if (blow == Blow.EMPTYING) {
+                        cluster.wipe(node);
+                    }
+                    cluster.restart(node);
+                }
             }
             cluster.awaitServing();
         }
         Thread.sleep(REST);
+    }
+
+    private static List<List<Integer>> victims(int nodes, boolean pairs) {
+        return IntStream.range(0, nodes)
+                .boxed()
+                .flatMap(one -> pairs
+                        ? IntStream.range(one + 1, nodes).mapToObj(other -> List.of(one, other))
+                        : Stream.of(List.of(one)))
+                .toList();
     }
 
     /** The phase to blame for the delay of a slide that closed at this time. */

@@ -10,6 +10,8 @@ public enum Scenario {
     FLAT_OUT(1800, 0),
     /** Live, while one node after another is paused, or killed and restarted. */
     FAULTS(0, 24),
+    /** Live, while each pair of nodes in turn is paused, killed, or emptied. That is 63 faults on seven nodes. */
+    PAIRS(0, 63),
     /** Live with a lateness of 60 s, through outages of the fleet and their backlogs. */
     BURST(240, 0),
     /** Live over MQTT. Every home drops its connection and makes a new one, all at once, as timing starts. */

@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import io.surety.api.Redundancy;
 import io.surety.bench.Benchmark;
 import io.surety.bench.ExampleBenchmark;
 import io.surety.bench.Examples;
@@ -61,7 +62,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--faults",
             paramLabel = "N",
-            description = "Single-node faults, in a live scenario. Default: 24 for faults, otherwise none.")
+            description = "Faults, in a live scenario. Default: 24 for faults, 63 for pairs, otherwise none.")
     private @Nullable Integer faults;
 
     @Option(
@@ -79,7 +80,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Nodes that a subscriber listens to at once. Default: 2 with faults, otherwise 1.")
+            description = "Nodes that a subscriber listens to at once. Default: one more than a fault strikes.")
     private @Nullable Integer connections;
 
     @Option(
@@ -103,6 +104,12 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--node-count", paramLabel = "N", description = "Nodes to start. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 3;
+
+    @Mixin
+    private SurviveOption survive = new SurviveOption();
+
+    @Option(names = "--computing", paramLabel = "K", description = "Replicas of a partition that compute: 3, or 2.")
+    private @Nullable Integer computing;
 
     @Option(names = "--node-cores", paramLabel = "N", description = "Pin each node to this many cores of its own.")
     private int nodeCores = 0;
@@ -183,7 +190,15 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private Site startCluster() throws IOException, InterruptedException {
-        return Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls);
+        Redundancy redundancy = survive.forNodes(nodeCount).unless(null, computing);
+        if (scenario == Scenario.PAIRS && redundancy.survive() < 2) {
+            throw new IllegalArgumentException("pairs needs --node-count 7, or five nodes and --survive 2");
+        }
+        Site site = Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls);
+        if (!redundancy.equals(Redundancy.usualFor(nodeCount))) {
+            SurviveCommand.change(site.api(), redundancy, Progress::logWithTime);
+        }
+        return site;
     }
 
     private Settings settings(Scenario played) {
@@ -207,7 +222,7 @@ final class BenchCommand implements Callable<Integer> {
                 fleet.batchPlugs,
                 rows,
                 subscribers,
-                Objects.requireNonNullElse(connections, faultCount > 0 ? 2 : 1),
+                Objects.requireNonNullElse(connections, scenario == Scenario.PAIRS ? 3 : faultCount > 0 ? 2 : 1),
                 Objects.requireNonNullElse(checkedHomes, affordableHomes));
     }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -64,6 +65,9 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--single-machine", description = "For tests: let nodes on one machine count as separate machines.")
     boolean singleMachine;
 
+    @Mixin
+    SurviveOption survive = new SurviveOption();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkArguments();
@@ -77,7 +81,10 @@ final class InitCommand implements Callable<Integer> {
                 .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, url -> unformedNodeAt(api, url)))
                 .toList();
         Documents.form(
-                api.withPatience(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size()))), nodes, singleMachine);
+                api.withPatience(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size()))),
+                nodes,
+                singleMachine,
+                survive.forNodes(nodes.size()));
         System.out.println("Formed a cluster of "
                 + String.join(", ", nodes.stream().map(NodeAddress::id).toList()) + ".");
         return 0;
@@ -87,6 +94,9 @@ final class InitCommand implements Callable<Integer> {
         if (secretsOnly ? secretsDirectory == null : urls.size() < 3) {
             throw new IllegalArgumentException(
                     secretsOnly ? "--secrets-only needs --secrets" : "a cluster needs at least 3 nodes");
+        }
+        if (!secretsOnly) {
+            var _ = survive.forNodes(urls.size());
         }
         if (secretsDirectory == null && (!sharedNames.isEmpty() || ownAuthority != null)) {
             throw new IllegalArgumentException("--shared-name and --ca need --secrets");

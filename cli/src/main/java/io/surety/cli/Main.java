@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             InitCommand.class,
             TrainCommand.class,
+            SurviveCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             BackupCommand.class,

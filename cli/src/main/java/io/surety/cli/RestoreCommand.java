@@ -38,6 +38,9 @@ final class RestoreCommand implements Callable<Integer> {
     boolean singleMachine;
 
     @Mixin
+    SurviveOption survive = new SurviveOption();
+
+    @Mixin
     CredentialOptions credentials = new CredentialOptions();
 
     private long noticeNs;
@@ -56,7 +59,7 @@ final class RestoreCommand implements Callable<Integer> {
             return 0;
         }
         ClusterApi nodes = credentials.api(urls);
-        backup.restore(nodes, singleMachine);
+        backup.restore(nodes, singleMachine, survive.losses);
         noticeNs = System.nanoTime() + NOTICE_GAP_NS;
         ClusterStatus status = Wholeness.await(nodes, this::notice);
         System.out.println("Cluster " + status.cluster() + " is serving. Start its writers and subscribers afresh.");

@@ -54,8 +54,8 @@ final class StatusCommand implements Callable<Integer> {
         System.out.println(status.node().id()
                 + (status.serving() ? " is serving." : " is not serving: " + String.join("; ", status.reasons())));
         if (status.cluster() != null) {
-            System.out.println(
-                    "Cluster " + status.cluster() + (status.singleMachine() ? ", on a single machine." : "."));
+            System.out.println("Cluster " + status.cluster() + (status.singleMachine() ? ", on a single machine." : ".")
+                    + " It is set to survive " + status.survive() + ", and could lose " + status.canLose() + " now.");
         }
         new Table("node", "url", "state", "zone", "cpu", "role")
                 .print(

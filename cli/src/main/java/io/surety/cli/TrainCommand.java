@@ -2,6 +2,7 @@ package io.surety.cli;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.surety.api.Redundancy;
 import io.surety.bench.Voltline;
 import io.surety.bench.cluster.Directories;
 import io.surety.cli.local.Layout;
@@ -44,7 +45,7 @@ final class TrainCommand implements Callable<Integer> {
         ProcessCluster cluster = new ProcessCluster(directory, layout, false, System.err::println);
         try (cluster) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-            cluster.start(List.of("-XX:AOTCacheOutput=" + draft));
+            cluster.start(Redundancy.ONE, List.of("-XX:AOTCacheOutput=" + draft));
             work(cluster.urls());
             cluster.stopFirstNode();
         }

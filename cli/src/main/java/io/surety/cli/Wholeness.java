@@ -52,7 +52,7 @@ final class Wholeness {
         return problems;
     }
 
-    private static List<String> problemsOf(ClusterStatus status) {
+    static List<String> problemsOf(ClusterStatus status) {
         List<String> problems = new ArrayList<>();
         if (!status.serving()) {
             problems.add(status.node().id() + " is not serving: " + String.join("; ", status.reasons()));

@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
 public final class ClusterApi {
     private static final String STATUS = "/v1/status";
     private static final Pattern TAKES_A_TICKET =
-            Pattern.compile("/v1/(apply|(tasks|streams)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
+            Pattern.compile("/v1/(apply|survive|(tasks|streams)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
     private static final Pattern TICKET = Pattern.compile("\"ticket\":\"([^\"]+)\"");
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -126,6 +126,11 @@ public final class ClusterApi {
         change(
                 "/v1/nodes/" + URLEncoder.encode(id, UTF_8) + "/drain",
                 HttpRequest.newBuilder().method(drain ? "POST" : "DELETE", HttpRequest.BodyPublishers.noBody()));
+    }
+
+    /** Sets how many nodes the cluster is to survive the loss of, and how many replicas of a partition compute. */
+    public void survive(int losses, int computing) throws InterruptedException {
+        post("/v1/survive", "application/json", "{\"survive\": " + losses + ", \"computing\": " + computing + "}");
     }
 
     /** The status, from a node that serves. */

@@ -65,6 +65,7 @@ final class Member {
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
     private boolean sweptDisk;
+    private boolean warm;
 
     Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
         this.formation = formation;
@@ -94,6 +95,7 @@ final class Member {
             return NodeReport.make(
                     platform,
                     witness.report(),
+                    warm,
                     control.joining()::noted,
                     services.guards().causes(),
                     replicas.health().load(controlReplica),
@@ -144,11 +146,12 @@ final class Member {
         return StatusReport.of(services, address, formation.identity(), waitingFor(shortages::add), shortages);
     }
 
-    /** A node that is loading its windows has no core to spare, so it takes the lead back only afterwards. */
+    /** A node that is loading its windows has no core to spare, so it leads, and is asked first, only afterwards. */
     private void warmUp() {
         Loop loop = services.links().platform().mainLoop();
         loop.when(waitingFor(_ -> {}), reasons -> {
             if (reasons.isEmpty()) {
+                warm = true;
                 services.links().consensus().setWarm(true);
             } else {
                 loop.schedule(WARM_UP_POLL_MS, this::warmUp);

@@ -10,6 +10,7 @@ import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
@@ -80,8 +81,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
-        return done(Async.call(loop, () -> formation.form(nodes, singleMachine)));
+    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy) {
+        return done(Async.call(loop, () -> formation.form(nodes, singleMachine, redundancy)));
     }
 
     @Override
@@ -92,6 +93,11 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Ticket> ticket() {
         return serve(ClientRequests::ticket);
+    }
+
+    @Override
+    public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
+        return done(serve(requests -> requests.survive(redundancy, ticket)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.surety.control;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Request;
 import io.surety.control.history.History;
@@ -33,6 +34,9 @@ public final class ControlCalls {
     /** Whether a node is to give up all that it holds. */
     public record Drain(String node, boolean drain, Request request) {}
 
+    /** What the cluster is to survive from now on. */
+    public record Survive(Redundancy redundancy, Request request) {}
+
     /** Nodes to remove, and how many had been removed when that was found safe. Null if they are banned already. */
     record Remove(List<String> nodes, @Nullable Integer removedBefore) {
         static Remove ordered(List<String> nodes) {
@@ -53,6 +57,7 @@ public final class ControlCalls {
             SortedMap<Long, ClusterStatus.Refused> refused,
             SortedMap<String, ClusterStatus.Held> held,
             List<String> missingReplicas,
+            int canLose,
             List<RangeLoad> rangeLoads,
             SortedMap<String, Double> busy) {}
 
@@ -63,6 +68,7 @@ public final class ControlCalls {
     static final Method<Boolean, Long> PROVE_LEAD = edit("prove-lead", Codec.BOOLEAN);
     static final Method<Remove, Long> REMOVE_NODES = edit("remove-nodes", Codec.json(Remove.class));
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
+    public static final Method<Survive, Long> SURVIVE = edit("survive", Codec.json(Survive.class));
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));

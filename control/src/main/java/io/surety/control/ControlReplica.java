@@ -170,6 +170,7 @@ public final class ControlReplica {
         office.serve(ControlCalls.PROVE_LEAD, _ -> controller().editMembers(_ -> {}));
         office.serve(ControlCalls.REMOVE_NODES, order -> controller().remove(order));
         office.serve(ControlCalls.DRAIN, order -> controller().drain(order));
+        office.serve(ControlCalls.SURVIVE, order -> controller().survive(order));
         office.serve(
                 ControlCalls.DELETE_TASK,
                 order -> controller()

@@ -43,8 +43,7 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
 
     public ControlState state() {
         ControlState.Update whole = readState(new ByteReader(bytes));
-        return new ControlState(
-                whole.version(), Objects.requireNonNull(whole.map()), whole.clocks(), whole.marks(), whole.settled());
+        return whole.with(Objects.requireNonNull(whole.map()));
     }
 
     /** A snapshot with the same decisions and record, and another state that has the same tasks. */

@@ -159,6 +159,14 @@ public final class ControlView implements FeedDirectory, Joining.Control {
         return map().replicasOf(feed);
     }
 
+    /** A feed's replicas in the order to ask them for work: those that compute, this node first if it is one. */
+    public List<String> nearest(FeedId feed) {
+        ClusterMap map = map();
+        return Stream.concat(links.rpc().nearestFirst(map.computingOf(feed)).stream(), map.replicasOf(feed).stream())
+                .distinct()
+                .toList();
+    }
+
     @Override
     public List<String> hosts(FeedId feed) {
         return map().hostsOf(feed);
@@ -339,6 +347,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
                 return;
             }
             state = state.apply(update);
+            links.rpc().askLast(state.attendance().cold());
             tree.publish(state);
             changed();
         }

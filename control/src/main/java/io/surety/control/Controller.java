@@ -2,6 +2,7 @@ package io.surety.control;
 
 import io.surety.api.Applied;
 import io.surety.api.NodeAddress;
+import io.surety.control.catalog.Attendance;
 import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
@@ -31,7 +32,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +45,9 @@ final class Controller {
 
     private static final long REBUILD_AFTER_MS = 120_000;
 
+    /** Longer than a restart, after which a replica has its checkpoints, and a promoted one would have none. */
+    private static final long PROMOTE_AFTER_MS = 30_000;
+
     private final Links links;
     private final ControlReplica replica;
     private final ControlReplica.TaskRoots roots;
@@ -54,7 +57,7 @@ final class Controller {
     private final Adoptions adoptions;
     private final Recorder recorder;
     private final Deletions deletions;
-    private final Map<String, Long> downSinceMs = new TreeMap<>();
+
     private final Steward steward = new Steward();
     private final TaskStops stops = new TaskStops();
     private final Admissions admissions = new Admissions();
@@ -159,6 +162,19 @@ final class Controller {
         });
     }
 
+    CompletableFuture<Long> survive(ControlCalls.Survive order) {
+        return once(order.request(), draft -> {
+            int before = draft.map().redundancy().survive();
+            UserEdits.survive(draft, order.redundancy(), order.request());
+            if (draft.map().redundancy().survive() > before) {
+                if (survey == null) {
+                    throw SuretyException.unavailable("the controller has yet to learn how full the disks are");
+                }
+                GrowthRoom.require(draft.map(), survey);
+            }
+        });
+    }
+
     private CompletableFuture<Long> commitOrRefuse(Request request, Edits.Change change) {
         return Async.recover(loop, edits.add(this::draft, change), refusal -> {
             // A stale ticket stays stale, and needs no receipt to say so.
@@ -216,6 +232,7 @@ final class Controller {
                 recorder.refused(),
                 replica.held().status(replica.state().map()),
                 missingReplicas(),
+                survey == null ? 0 : survey.canLose(replica.state().map(), links.peers()::reachable),
                 roots.rangeLoads(),
                 new TreeMap<>(survey == null ? Map.of() : survey.busy()));
     }
@@ -325,18 +342,18 @@ final class Controller {
         stops.review(draft, taken.stopped(), replica.machine());
         Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
         splitter.advance(draft, taken, shortfall);
-        // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
-        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(taken, draft, nowMs));
-        marksVersion = draft.version();
-        return () -> steward.plan(draft, loads, shortfall, nowMs);
-    }
-
-    private Set<String> absent(Survey taken, Draft draft, long nowMs) {
         Set<String> down = new TreeSet<>(draft.unreachable());
         down.addAll(taken.hung());
-        downSinceMs.keySet().retainAll(down);
-        return down.stream()
-                .filter(node -> nowMs - downSinceMs.computeIfAbsent(node, _ -> nowMs) > REBUILD_AFTER_MS)
-                .collect(Collectors.toCollection(TreeSet::new));
+        Attendance attendance =
+                draft.attendance().withDown(down, draft.clusterTimeMs()).withoutCold(taken.warm());
+        draft.put(attendance);
+        // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
+        Loads loads = new Loads(
+                taken.loadsSince(marksVersion),
+                taken.busy(),
+                attendance.downBefore(draft.clusterTimeMs() - REBUILD_AFTER_MS),
+                attendance.downBefore(draft.clusterTimeMs() - PROMOTE_AFTER_MS));
+        marksVersion = draft.version();
+        return () -> steward.plan(draft, loads, shortfall, nowMs);
     }
 }

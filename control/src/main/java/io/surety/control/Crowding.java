@@ -1,6 +1,5 @@
 package io.surety.control;
 
-import io.surety.mesh.Identity;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -23,14 +22,14 @@ final class Crowding {
     private Crowding() {}
 
     /** Whether the nodes that would take a split's children can afford them. */
-    static boolean leavesRoom(Map<String, Double> busy, Map<String, Integer> cores) {
+    static boolean leavesRoom(Map<String, Double> busy, Map<String, Integer> cores, int voters) {
         Map<String, Double> takers = new TreeMap<>(busy);
-        takers.keySet().removeAll(of(busy, cores));
+        takers.keySet().removeAll(of(busy, cores, voters));
         return mean(takers) < ROOM_TO_SPLIT;
     }
 
     /** The nodes to leave out: the small ones, and then the busiest, for as long as enough are left for a part. */
-    static Set<String> of(Map<String, Double> busy, Map<String, Integer> cores) {
+    static Set<String> of(Map<String, Double> busy, Map<String, Integer> cores, int voters) {
         double mostBusy = Math.max(CROWDED_BUSY, CROWDED_OVER_MEAN * mean(busy));
         double leastCores = SMALL * mean(cores);
         Predicate<String> small = node -> cores.getOrDefault(node, Integer.MAX_VALUE) < leastCores;
@@ -40,7 +39,7 @@ final class Crowding {
                 .sorted(Comparator.comparing(small::test)
                         .thenComparingDouble(share)
                         .reversed())
-                .limit(Math.max(0, busy.size() - Identity.REPLICAS))
+                .limit(Math.max(0, busy.size() - voters))
                 .collect(Collectors.toSet());
     }
 

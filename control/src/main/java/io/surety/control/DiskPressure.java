@@ -39,7 +39,7 @@ final class DiskPressure {
         if (low.isEmpty()) {
             return null;
         }
-        long closed = survey.onTwoDisks(FeedId.blocks(stream.id(), 0), stream.currentPartitions());
+        long closed = survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.currentPartitions());
         return draft.map().tasksOf(stream.id()).stream()
                 .filter(task -> task.resultAfter(doneThrough(draft, task)) + FAR_BEHIND_SLIDES < closed)
                 .findFirst()
@@ -48,7 +48,7 @@ final class DiskPressure {
                 .orElse(null);
     }
 
-    /** Rows are input too until they are on two disks. */
+    /** Rows are input too until they are safe. */
     private static long doneThrough(Draft draft, TaskEntry task) {
         long decided = draft.markOf(FeedId.results(task.id())).safe();
         return task.plan().keyed() == null

@@ -109,7 +109,12 @@ final class Edits {
                 drafted -> propose(drafted, edit.version, null),
                 refusal -> propose(
                         Drafted.of(new ControlState.Update(
-                                base.version() + 1, null, base.clocks(), base.marks(), base.settled())),
+                                base.version() + 1,
+                                null,
+                                base.clocks(),
+                                base.marks(),
+                                base.attendance(),
+                                base.settled())),
                         edit.version,
                         Async.expected(refusal)));
     }

@@ -65,6 +65,7 @@ record MapPatch(
                 map.version(),
                 map.lastId(),
                 map.singleMachine(),
+                map.redundancy(),
                 nodes,
                 enrolments,
                 map.removed(),

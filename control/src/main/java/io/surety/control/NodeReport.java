@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's part of a survey.
  *
+ * @param warm whether it has compiled its code and loaded its windows since it started
  * @param stopped the exceptions that have stopped work there, by the id of its task or counts
  * @param holdings null if it could not force its feeds in time
  */
 public record NodeReport(
         NodeRun run,
+        boolean warm,
         long heapBytes,
+        long diskFreeBytes,
         SortedMap<Long, String> stopped,
         NodeLoad load,
         @Nullable List<Holding> holdings) {
@@ -36,8 +39,9 @@ public record NodeReport(
                     (out, holding) -> holding.feed()
                             .write(out)
                             .putSigned(holding.durableThrough())
-                            .putBoolean(holding.whole()),
-                    in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean()))
+                            .putBoolean(holding.whole())
+                            .putVarint(holding.diskBytes()),
+                    in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean(), in.getVarint()))
             .list();
 
     /** The request says whether results are near a ceiling. */
@@ -48,7 +52,11 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
-                        STOPPED.write(out.putVarint(report.heapBytes), report.stopped);
+                        STOPPED.write(
+                                out.putBoolean(report.warm)
+                                        .putVarint(report.heapBytes)
+                                        .putVarint(report.diskFreeBytes),
+                                report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -56,6 +64,8 @@ public record NodeReport(
                     },
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
+                            in.getBoolean(),
+                            in.getVarint(),
                             in.getVarint(),
                             STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
@@ -65,22 +75,25 @@ public record NodeReport(
     public static CompletableFuture<NodeReport> make(
             Platform platform,
             NodeRun run,
+            boolean warm,
             Supplier<CompletableFuture<Boolean>> resumptionIsNoted,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
             FeedStore feeds) {
         Loop loop = platform.mainLoop();
+        long freeBytes = Math.max(0, platform.disk().freeBytes());
         CompletableFuture<NodeReport> full = Async.then(
                 loop,
                 load,
                 measured -> Async.map(
                         loop,
                         Async.then(loop, resumptionIsNoted.get(), _ -> feeds.secure()),
-                        held -> new NodeReport(run, platform.heapBytes(), stopped, measured, held)));
+                        held -> new NodeReport(run, warm, platform.heapBytes(), freeBytes, stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(
                 loop,
                 load,
-                measured -> Async.orElse(inTime, new NodeReport(run, platform.heapBytes(), stopped, measured, null)));
+                measured -> Async.orElse(
+                        inTime, new NodeReport(run, warm, platform.heapBytes(), freeBytes, stopped, measured, null)));
     }
 }

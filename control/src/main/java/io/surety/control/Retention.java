@@ -16,7 +16,7 @@ import io.surety.storage.Span;
 import java.util.List;
 
 /**
- * Moves the marks. An input may go only when everything that is computed from it is decided and on two disks, so a
+ * Moves the marks. An input may go only when everything that is computed from it is decided and safe, so a
  * delayed task holds its history, however long it takes.
  */
 final class Retention {
@@ -37,7 +37,7 @@ final class Retention {
                     blocksFloor,
                     Math.max(
                             Long.MIN_VALUE + MARGIN_SLIDES,
-                            survey.onTwoDisks(FeedId.blocks(stream.id(), 0), stream.partitions())));
+                            survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions())));
             List<TaskEntry> tasks = map.tasksOf(stream.id());
             for (TaskEntry task : tasks) {
                 blocksFloor = Math.min(
@@ -47,7 +47,7 @@ final class Retention {
                 if (partition.parent() != null
                         && draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < partition.after()) {
                     // Its parent must keep what it has yet to import.
-                    long imported = survey.onTwoDisks(FeedId.blocks(stream.id(), partition.number()));
+                    long imported = survey.safeThrough(FeedId.blocks(stream.id(), partition.number()));
                     blocksFloor = imported >= partition.after()
                             ? blocksFloor
                             : Math.min(blocksFloor, Math.max(imported, stream.originOf(partition)));
@@ -58,7 +58,7 @@ final class Retention {
                 draft.advanceMark(
                         rings,
                         Long.MIN_VALUE,
-                        survey.onTwoDisks(rings, counts.ranges().size()));
+                        survey.safeThrough(rings, counts.ranges().size()));
                 long safe = draft.markOf(rings).safe();
                 draft.advanceMark(
                         rings,
@@ -74,7 +74,7 @@ final class Retention {
     /** Terms are needed while one of their slides may be open, resent, or in a window whose estimate they bound. */
     private static void forgetTerms(Draft draft, Survey survey, StreamEntry stream) {
         FeedId blocks = FeedId.blocks(stream.id(), 0);
-        long floor = Math.min(draft.markOf(blocks).floor(), survey.onTwoDisks(blocks, stream.partitions()));
+        long floor = Math.min(draft.markOf(blocks).floor(), survey.safeThrough(blocks, stream.partitions()));
         for (CountsEntry counts : stream.counts()) {
             floor = Math.min(floor, draft.markOf(FeedId.counts(counts.id(), 0)).floor());
         }
@@ -101,7 +101,7 @@ final class Retention {
         if (task.plan().keyed() != null) {
             FeedId rows = FeedId.rows(task.id(), 0);
             long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, task.resultAfter(oldestNeeded));
-            draft.advanceMark(rows, Long.MIN_VALUE, survey.onTwoDisks(rows, stream.partitions()));
+            draft.advanceMark(rows, Long.MIN_VALUE, survey.safeThrough(rows, stream.partitions()));
             long safe = draft.markOf(rows).safe();
             draft.advanceMark(rows, Math.min(base - 1, safe), safe);
             oldestNeeded = Math.min(oldestNeeded, task.resultThrough(safe) - 1);

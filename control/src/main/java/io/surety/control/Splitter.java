@@ -84,7 +84,13 @@ final class Splitter {
                                 stream.currentPartitions(), stream.definition().partitions())
                         .or(() -> planForLoad(draft.map(), survey, shortfall, stream, watch))
                         .ifPresent(plan -> Partitioning.split(
-                                draft, stream.id(), plan, Crowding.of(survey.busy(), survey.cores())));
+                                draft,
+                                stream.id(),
+                                plan,
+                                Crowding.of(
+                                        survey.busy(),
+                                        survey.cores(),
+                                        draft.map().redundancy().voters())));
             }
         }
     }
@@ -94,7 +100,10 @@ final class Splitter {
             ClusterMap map, Survey survey, Shortfall shortfall, StreamEntry stream, Watch watch) {
         // Unless an overload keeps results late already, a split that would make them so is not worth it.
         boolean unsettled = Part.anyMoving(map) || !survey.missingReplicas(map).isEmpty();
-        if (!isOverloaded(map, shortfall) && (unsettled || !Crowding.leavesRoom(survey.busy(), survey.cores()))) {
+        if (!isOverloaded(map, shortfall)
+                && (unsettled
+                        || !Crowding.leavesRoom(
+                                survey.busy(), survey.cores(), map.redundancy().voters()))) {
             watch.looksInFavour = 0;
             return Optional.empty();
         }
@@ -169,7 +178,7 @@ final class Splitter {
     /** A manual clock has no ceilings, and can move faster than any child could follow. */
     private static boolean hasCaughtUp(ClusterMap map, Survey survey, StreamEntry stream, PartitionEntry child) {
         PartitionEntry.Parent parent = Objects.requireNonNull(child.parent());
-        if (survey.onTwoDisks(FeedId.blocks(stream.id(), child.number())) < parent.rowsAfter()) {
+        if (survey.safeThrough(FeedId.blocks(stream.id(), child.number())) < parent.rowsAfter()) {
             return false;
         }
         Stream<FeedId> rows = map.tasksOf(stream.id()).stream()
@@ -178,8 +187,8 @@ final class Splitter {
         return !stream.definition().wallClock()
                 || Stream.concat(Stream.of(FeedId.blocks(stream.id(), child.number())), rows)
                         .allMatch(feed -> {
-                            long ahead = survey.onTwoDisks(new FeedId(feed.kind(), feed.owner(), parent.number()));
-                            return ahead != Long.MIN_VALUE && survey.onTwoDisks(feed) >= ahead - MAX_TRAILING_SLIDES;
+                            long ahead = survey.safeThrough(new FeedId(feed.kind(), feed.owner(), parent.number()));
+                            return ahead != Long.MIN_VALUE && survey.safeThrough(feed) >= ahead - MAX_TRAILING_SLIDES;
                         });
     }
 

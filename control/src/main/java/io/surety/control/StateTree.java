@@ -7,7 +7,6 @@ import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Codec;
-import io.surety.mesh.Identity;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
 import io.surety.mesh.Peers;
@@ -28,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateTree {
     private static final int KEPT_MAPS = 16;
+
+    /** One of them outlasts any two losses. */
+    private static final int PARENTS = 3;
+
     private static final Method<Known, News> FOLLOW =
             new Method<>("control.follow", Network.Lane.URGENT, Codec.json(Known.class), Codec.json(News.class));
 
@@ -48,7 +51,12 @@ final class StateTree {
             return patch == null
                     ? update
                     : new ControlState.Update(
-                            update.version(), patch.applyTo(known), update.clocks(), update.marks(), update.settled());
+                            update.version(),
+                            patch.applyTo(known),
+                            update.clocks(),
+                            update.marks(),
+                            update.attendance(),
+                            update.settled());
         }
     }
 
@@ -106,10 +114,8 @@ final class StateTree {
 
     private List<String> parentsAmong(List<String> below, List<String> controllers) {
         int place = below.indexOf(links.self());
-        int three = (place < 0 ? below.size() : place)
-                / Identity.REPLICAS
-                / links.peers().fanOut();
-        return three == 0 ? controllers : below.subList((three - 1) * Identity.REPLICAS, three * Identity.REPLICAS);
+        int three = (place < 0 ? below.size() : place) / PARENTS / links.peers().fanOut();
+        return three == 0 ? controllers : below.subList((three - 1) * PARENTS, three * PARENTS);
     }
 
     private @Nullable News newsFor(Known known) {

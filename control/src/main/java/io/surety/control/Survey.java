@@ -7,11 +7,12 @@ import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.history.NodeRun;
+import io.surety.control.planning.Loads;
+import io.surety.control.planning.Margin;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Holding;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.NodeLoad;
-import io.surety.mesh.Identity;
 import io.surety.mesh.Links;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,10 +44,15 @@ final class Survey {
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
+    private final Set<String> warm = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
     private List<String> missing = List.of();
     private final Map<String, NodeSize> sizes = new HashMap<>();
+    private final Map<String, Long> freeBytes = new HashMap<>();
     private long missingAtVersion = -1;
+    private KnownMargin margin = new KnownMargin(-1, Set.of(), 0);
+
+    private record KnownMargin(long mapVersion, Set<String> up, int nodes) {}
 
     private Survey(ClusterMap map, Map<String, NodeReport> reports) {
         this.map = map;
@@ -60,9 +68,13 @@ final class Survey {
 
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
+        freeBytes.put(node, report.diskFreeBytes());
         stopped.putAll(report.stopped());
         sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
         busy.put(node, report.load().busy());
+        if (report.warm()) {
+            warm.add(node);
+        }
         if (report.load().disk() == DiskWatch.State.LOW) {
             low.add(node);
         }
@@ -80,7 +92,10 @@ final class Survey {
     void forgetRestarted(ClusterMap current) {
         current.nodes().stream()
                 .filter(node -> !map.node(node.id()).equals(Optional.of(node)))
-                .forEach(node -> holdings.values().forEach(held -> held.remove(node.id())));
+                .forEach(node -> {
+                    warm.remove(node.id());
+                    holdings.values().forEach(held -> held.remove(node.id()));
+                });
     }
 
     /** A node that has yet to hear of the last resumption would cut its counts and rows back to its marks at a restart. */
@@ -91,7 +106,7 @@ final class Survey {
         Set<String> behind = new HashSet<>(loads.keySet());
         behind.removeIf(node -> Objects.requireNonNull(loads.get(node)).version() > resumedAfter);
         holdings.forEach((feed, held) -> held.replaceAll((node, holding) -> feed.isDerived() && behind.contains(node)
-                ? new Holding(feed, Long.MIN_VALUE, holding.whole())
+                ? new Holding(feed, Long.MIN_VALUE, holding.whole(), holding.diskBytes())
                 : holding));
     }
 
@@ -103,6 +118,10 @@ final class Survey {
     /** The nodes whose disks hang. They count as not having answered. */
     Set<String> hung() {
         return hung;
+    }
+
+    Set<String> warm() {
+        return warm;
     }
 
     boolean diskIsLow(String node) {
@@ -147,32 +166,59 @@ final class Survey {
         return current;
     }
 
-    /** The slide up to which every part of a family is forced on two of its replicas. */
-    long onTwoDisks(FeedId family, int parts) {
+    /** The slide up to which every part of a family is forced on more disks than may be lost. */
+    long safeThrough(FeedId family, int parts) {
         return IntStream.range(0, parts)
-                .mapToLong(part -> onTwoDisks(new FeedId(family.kind(), family.owner(), part)))
+                .mapToLong(part -> safeThrough(new FeedId(family.kind(), family.owner(), part)))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
     /** The same for a family with a feed at each partition. One that has reached its fence holds nothing back. */
-    long onTwoDisks(FeedId family, List<PartitionEntry> partitions) {
+    long safeThrough(FeedId family, List<PartitionEntry> partitions) {
         long safe = Long.MAX_VALUE;
         for (PartitionEntry partition : partitions) {
-            long reach = onTwoDisks(new FeedId(family.kind(), family.owner(), partition.number()));
+            long reach = safeThrough(new FeedId(family.kind(), family.owner(), partition.number()));
             safe = reach >= partition.through() ? safe : Math.min(safe, reach);
         }
         return safe;
     }
 
-    long onTwoDisks(FeedId feed) {
+    long safeThrough(FeedId feed) {
         long[] reaches = map.replicasOf(feed).stream()
                 .map(held(feed)::get)
                 .filter(Objects::nonNull)
                 .mapToLong(Holding::durableThrough)
                 .sorted()
                 .toArray();
-        return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
+        int copies = map.redundancy().safeCopies();
+        return reaches.length < copies ? Long.MIN_VALUE : reaches[reaches.length - copies];
+    }
+
+    /** Of its largest copy. */
+    long diskBytes(FeedId feed) {
+        return held(feed).values().stream().mapToLong(Holding::diskBytes).reduce(0, Math::max);
+    }
+
+    long freeBytes(String node) {
+        return freeBytes.getOrDefault(node, 0L);
+    }
+
+    /** The {@link Margin}, without the nodes that have stopped or restarted since. Every node's status asks for it. */
+    int canLose(ClusterMap current, Predicate<String> reachable) {
+        Set<String> up = current.nodes().stream()
+                .filter(Set.copyOf(map.nodes())::contains)
+                .map(NodeAddress::id)
+                .filter(reachable)
+                .collect(Collectors.toSet());
+        if (margin.mapVersion != current.version() || !margin.up.equals(up)) {
+            SortedMap<String, NodeLoad> left = new TreeMap<>(loads);
+            left.keySet().retainAll(up);
+            // The marks that this survey moved are as safe as its own map asked.
+            int nodes = Math.min(map.redundancy().survive(), Margin.of(current, new Loads(left, Map.of(), Set.of())));
+            margin = new KnownMargin(current.version(), up, nodes);
+        }
+        return margin.nodes;
     }
 
     /** Whether each of a node's parts has a full, current copy on another. */
@@ -199,11 +245,13 @@ final class Survey {
     /** A line if some parts have too few nodes. A removed node stays in their placements until the next survey. */
     static List<String> shortOfNodes(ClusterMap map) {
         long parts = Part.allOf(map).stream()
-                .map(part -> part.placement().replicas())
-                .filter(replicas ->
-                        replicas.size() < Identity.REPLICAS || replicas.stream().anyMatch(map.removed()::contains))
+                .filter(part -> part.placement().replicas().size() < part.wantedCopies(map.redundancy())
+                        || part.placement().replicas().stream().anyMatch(map.removed()::contains))
                 .count();
-        return parts == 0 ? List.of() : List.of(parts + " parts have fewer than 3 replicas; add a node");
+        boolean tooFew = map.nodes().size() < map.redundancy().voters();
+        return parts == 0
+                ? List.of()
+                : List.of(parts + " parts have too few replicas" + (tooFew ? "; add a node" : ""));
     }
 
     /** A line for each node that lacks copies. One that has been given a part since the survey has yet to fill it. */

@@ -11,25 +11,25 @@ class CrowdingTest {
 
     @Test
     void aNodeIsCrowdedIfItIsBusyAndBusierThanTheRest() {
-        assertThat(Crowding.of(busy(0.7, 0.3, 0.2), EQUAL)).containsExactly("a");
-        assertThat(Crowding.of(busy(0.3, 0.1, 0.1), EQUAL)).isEmpty();
-        assertThat(Crowding.of(busy(0.9, 0.8, 0.8), EQUAL)).isEmpty();
+        assertThat(Crowding.of(busy(0.7, 0.3, 0.2), EQUAL, 3)).containsExactly("a");
+        assertThat(Crowding.of(busy(0.3, 0.1, 0.1), EQUAL, 3)).isEmpty();
+        assertThat(Crowding.of(busy(0.9, 0.8, 0.8), EQUAL, 3)).isEmpty();
     }
 
     @Test
     void aSmallNodeIsCrowdedHoweverIdle() {
-        assertThat(Crowding.of(busy(0.1, 0.1, 0.1), MIXED)).containsExactly("a");
+        assertThat(Crowding.of(busy(0.1, 0.1, 0.1), MIXED, 3)).containsExactly("a");
     }
 
     @Test
     void aBusyNodeIsUsedRatherThanASmallOne() {
-        assertThat(Crowding.of(busy(0.1, 0.6, 0.2), MIXED)).containsExactly("a");
+        assertThat(Crowding.of(busy(0.1, 0.6, 0.2), MIXED, 3)).containsExactly("a");
     }
 
     @Test
     void roomForASplitIsJudgedByTheNodesThatWouldTakeIt() {
-        assertThat(Crowding.leavesRoom(busy(0.9, 0.2, 0.2), EQUAL)).isTrue();
-        assertThat(Crowding.leavesRoom(busy(0, 0.35, 0.35), MIXED)).isFalse();
+        assertThat(Crowding.leavesRoom(busy(0.9, 0.2, 0.2), EQUAL, 3)).isTrue();
+        assertThat(Crowding.leavesRoom(busy(0, 0.35, 0.35), MIXED, 3)).isFalse();
     }
 
     private static Map<String, Double> busy(double a, double b, double others) {

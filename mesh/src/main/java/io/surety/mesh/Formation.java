@@ -1,6 +1,7 @@
 package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
@@ -165,16 +166,18 @@ public final class Formation {
     }
 
     /** Forms a cluster, once every listed node has said that it belongs to none. */
-    public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine) {
-        return form(nodes, singleMachine, () -> platform.random().nextLong() | 1);
+    public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy) {
+        return form(nodes, singleMachine, redundancy, () -> platform.random().nextLong() | 1);
     }
 
     /** The same, with an id that is random and odd. */
-    public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine, LongSupplier clusterId) {
+    public CompletableFuture<Boolean> form(
+            List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy, LongSupplier clusterId) {
+        Founders.requireFit(nodes, singleMachine, redundancy);
         Loop loop = platform.mainLoop();
-        CompletableFuture<Boolean> agreed = founding.agree(nodes, singleMachine, () -> {
+        CompletableFuture<Boolean> agreed = founding.agree(nodes, () -> {
             LOG.info("forming a cluster of {} nodes", nodes.size());
-            loop.when(update(Identity.founding(clusterId.getAsLong(), singleMachine, nodes)), _ -> {});
+            loop.when(update(Identity.founding(clusterId.getAsLong(), singleMachine, nodes, redundancy)), _ -> {});
         });
         return Async.then(loop, agreed, _ -> lastWrite.copy());
     }

@@ -1,6 +1,7 @@
 package io.surety.mesh;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.List;
@@ -9,11 +10,12 @@ import java.util.List;
 public final class Founders {
     private Founders() {}
 
-    public static void requireFit(List<NodeAddress> nodes, boolean singleMachine) {
-        if (nodes.size() < Identity.REPLICAS
+    public static void requireFit(List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy) {
+        if (nodes.size() < Redundancy.ONE.voters()
                 || nodes.stream().map(NodeAddress::id).distinct().count() < nodes.size()) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "a cluster needs 3 or more nodes, each with its own id");
         }
+        redundancy.requireNodes(nodes.size());
         if (!singleMachine && nodes.stream().map(NodeAddress::host).distinct().count() < nodes.size()) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST,

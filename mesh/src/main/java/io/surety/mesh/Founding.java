@@ -61,8 +61,8 @@ final class Founding {
     }
 
     /** Runs {@code found} at a moment when every node is promised to this one. */
-    CompletableFuture<Boolean> agree(List<NodeAddress> nodes, boolean singleMachine, Runnable found) {
-        check(nodes, singleMachine);
+    CompletableFuture<Boolean> agree(List<NodeAddress> nodes, Runnable found) {
+        requireSelfAmong(nodes);
         long id = platform.random().nextLong();
         long timeoutMs = TIMEOUT_MS + TIMEOUT_PER_NODE_MS * nodes.size();
         Attempt attempt = new Attempt(nodes, nowMs() + timeoutMs);
@@ -84,8 +84,7 @@ final class Founding {
         return founded;
     }
 
-    private void check(List<NodeAddress> nodes, boolean singleMachine) {
-        Founders.requireFit(nodes, singleMachine);
+    private void requireSelfAmong(List<NodeAddress> nodes) {
         if (!nodes.contains(messenger.self())) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the list must include this node, " + messenger.self());
         }

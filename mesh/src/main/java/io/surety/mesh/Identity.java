@@ -3,9 +3,11 @@ package io.surety.mesh;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * What a node must know before it can reach its controller. It is stored on disk, and any peer can supply it again.
  *
  * @param founders the nodes that formed the cluster
+ * @param formedWith what they were formed to survive, which says how many of them founded the control group
  * @param nodes the members as last heard
  * @param controllers the control group's replicas as last heard
  * @param version of the control state that named those replicas; 0 while the control group may have committed nothing
@@ -26,23 +29,34 @@ public record Identity(
         long clusterId,
         boolean singleMachine,
         List<NodeAddress> founders,
+        Redundancy formedWith,
         List<NodeAddress> nodes,
         List<String> controllers,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long version,
         List<String> removed,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unconfirmed) {
-    public static final int REPLICAS = 3;
 
     /** Stands for the version that earlier releases did not store. */
     private static final long UNDATED = 1;
 
+    /** Earlier releases survived one loss. */
+    public Identity {
+        formedWith = Objects.requireNonNullElse(formedWith, Redundancy.ONE);
+    }
+
     public static Identity founding(long clusterId, boolean singleMachine, List<NodeAddress> founders) {
+        return founding(clusterId, singleMachine, founders, Redundancy.usualFor(founders.size()));
+    }
+
+    public static Identity founding(
+            long clusterId, boolean singleMachine, List<NodeAddress> founders, Redundancy redundancy) {
+        List<String> controllers = firstControllers(founders, redundancy);
         return new Identity(
-                clusterId, singleMachine, founders, founders, firstControllers(founders), 0, List.of(), List.of());
+                clusterId, singleMachine, founders, redundancy, founders, controllers, 0, List.of(), List.of());
     }
 
     public List<String> foundingControllers() {
-        return firstControllers(founders);
+        return firstControllers(founders, formedWith);
     }
 
     /** Takes a committed state's lists. If nothing else has changed the version stays, so that it is seldom written. */
@@ -102,7 +116,8 @@ public record Identity(
     }
 
     public Identity withoutRemovals() {
-        return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, List.of(), unconfirmed);
+        return new Identity(
+                clusterId, singleMachine, founders, formedWith, nodes, controllers, version, List.of(), unconfirmed);
     }
 
     /** Keeps who the members are and where, and nothing that would prevail over what the others know. */
@@ -110,7 +125,8 @@ public record Identity(
         List<NodeAddress> members = nodes.stream()
                 .map(node -> node.id().equals(self) ? node : node.withGeneration(0))
                 .toList();
-        return new Identity(clusterId, singleMachine, founders, members, controllers, UNDATED, List.of(), unconfirmed);
+        return new Identity(
+                clusterId, singleMachine, founders, formedWith, members, controllers, UNDATED, List.of(), unconfirmed);
     }
 
     /** Lists a member at another address. */
@@ -139,7 +155,7 @@ public record Identity(
 
     private Identity withUnconfirmed(Predicate<String> doubted) {
         List<String> ids = nodes.stream().map(NodeAddress::id).filter(doubted).toList();
-        return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, removed, ids);
+        return new Identity(clusterId, singleMachine, founders, formedWith, nodes, controllers, version, removed, ids);
     }
 
     /** Removals are never forgotten, even when the membership that is passed is older than they are. */
@@ -150,8 +166,8 @@ public record Identity(
                 .toList();
         List<NodeAddress> members =
                 newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
-        Identity changed =
-                new Identity(clusterId, singleMachine, founders, members, newControllers, newVersion, gone, List.of());
+        Identity changed = new Identity(
+                clusterId, singleMachine, founders, formedWith, members, newControllers, newVersion, gone, List.of());
         if (unconfirmed.isEmpty()) {
             return changed;
         }
@@ -163,7 +179,7 @@ public record Identity(
         return members.stream().map(NodeAddress::id).collect(Collectors.toSet());
     }
 
-    private static List<String> firstControllers(List<NodeAddress> founders) {
-        return founders.stream().limit(REPLICAS).map(NodeAddress::id).toList();
+    private static List<String> firstControllers(List<NodeAddress> founders, Redundancy redundancy) {
+        return founders.stream().limit(redundancy.voters()).map(NodeAddress::id).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.surety.mesh;
 
+import io.surety.api.Redundancy;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
@@ -10,9 +11,11 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +36,7 @@ public final class Rpc {
     private final Responder responder;
     private final Detours detours;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    private volatile Set<String> cold = Set.of();
     private long nextCallId;
 
     /** @param hedged whether others were asked at the same time, so that nobody waits for this one to fail */
@@ -97,6 +101,11 @@ public final class Rpc {
         return askInTurn(nearestFirst(replicas), patienceMs, method, request);
     }
 
+    /** Names the nodes that are cold, and so are to be asked only after all other replicas. */
+    public void askLast(Set<String> nodes) {
+        cold = nodes;
+    }
+
     /** Like {@link #askAny}, in the order given. */
     public <Q, A> CompletableFuture<Answer<A>> askInTurn(
             List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
@@ -105,7 +114,11 @@ public final class Rpc {
         boolean hedged = waitMs == 0 && replicas.size() > 1;
         Race<A> race = new Race<>(
                 loop,
-                replicas,
+                cold.isEmpty()
+                        ? replicas
+                        : replicas.stream()
+                                .sorted(Comparator.comparing(cold::contains))
+                                .toList(),
                 waitMs,
                 node -> detour ? callAnyWay(node, method, request, hedged) : call(node, method, request, hedged));
         loop.execute(() -> {
@@ -127,7 +140,7 @@ public final class Rpc {
 
     /** The replica that is left may then be as cut off from the others as this node is, and never get the answer. */
     private boolean mayBeCutFromMost(List<String> replicas) {
-        return replicas.size() >= Identity.REPLICAS
+        return replicas.size() >= Redundancy.ONE.voters()
                 && 2 * replicas.stream().filter(peers::reachable).count() < replicas.size()
                 && peers.hasMajority();
     }

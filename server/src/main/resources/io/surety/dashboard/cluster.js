@@ -44,8 +44,9 @@ function showRanges(status) {
 
 export function showCluster(status) {
   const free = `${(status.disk_free_bytes / 1e9).toFixed(1)} GB of disk free`;
+  const margin = status.survive ? `set to survive ${status.survive}, could lose ${status.can_lose} now; ` : "";
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  show("summary", `cluster ${status.cluster ?? "not formed"}, seen from ${status.node.id} at ${time(Date.now())} (${zone}); ${free}`);
+  show("summary", `cluster ${status.cluster ?? "not formed"}, seen from ${status.node.id} at ${time(Date.now())} (${zone}); ${margin}${free}`);
   showNodes(status);
   showRanges(status);
   const decisions = status.decisions.toReversed().map((decision) => [time(decision.at_ms), decision.action, decision.cause]);

@@ -12,6 +12,7 @@ import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
 import io.surety.api.ResultsGoneException;
@@ -296,6 +297,9 @@ final class FakeGateway implements Gateway {
                 serving ? List.of() : List.of("catching up"),
                 "c",
                 true,
+                1,
+                3,
+                1,
                 "n1",
                 List.of(),
                 List.of(),
@@ -323,7 +327,7 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> form(List<NodeAddress> members, boolean singleMachine) {
+    public CompletableFuture<Void> form(List<NodeAddress> members, boolean singleMachine, Redundancy redundancy) {
         return note("form " + members.getFirst().peer() + " " + singleMachine);
     }
 
@@ -338,6 +342,11 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Ticket> ticket() {
         return completedFuture(new Ticket(ThreadLocalRandom.current().nextLong(), 1));
+    }
+
+    @Override
+    public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
+        return note("survive " + redundancy.survive() + " " + redundancy.computing(), ticket);
     }
 
     @Override

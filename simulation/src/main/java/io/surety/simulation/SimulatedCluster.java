@@ -5,6 +5,7 @@ import io.surety.api.FileSizes;
 import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.cluster.Node;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
@@ -42,9 +43,29 @@ public final class SimulatedCluster {
 
     /** Starts and forms a cluster with a node for each entry of {@code zones}, and runs until every node serves. */
     public SimulatedCluster(Simulation simulation, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
+        this(simulation, zones, fileSizes, fanOut, fanIn, Redundancy.usualFor(zones.size()));
+    }
+
+    public SimulatedCluster(long seed, int nodes, Redundancy redundancy) {
+        this(
+                new Simulation(seed),
+                Collections.nCopies(nodes, ""),
+                FileSizes.DEFAULT,
+                NodeSettings.FAN_OUT,
+                NodeSettings.FAN_IN,
+                redundancy);
+    }
+
+    public SimulatedCluster(
+            Simulation simulation,
+            List<String> zones,
+            FileSizes fileSizes,
+            int fanOut,
+            int fanIn,
+            Redundancy redundancy) {
         this(simulation, "", fileSizes, fanOut, fanIn);
         zones.forEach(this::addNode);
-        form();
+        form(redundancy);
     }
 
     private SimulatedCluster(Simulation simulation, String hostSuffix, FileSizes fileSizes, int fanOut, int fanIn) {
@@ -69,7 +90,11 @@ public final class SimulatedCluster {
 
     /** Forms its nodes, and runs until every one serves. */
     public void form() {
-        simulation.await(gateway(0).form(List.copyOf(addresses), false));
+        form(Redundancy.usualFor(size()));
+    }
+
+    public void form(Redundancy redundancy) {
+        simulation.await(gateway(0).form(List.copyOf(addresses), false, redundancy));
         awaitServing();
     }
 

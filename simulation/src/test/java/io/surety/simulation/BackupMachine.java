@@ -106,6 +106,7 @@ final class BackupMachine {
                                 platform.random(),
                                 this::read,
                                 false,
+                                null,
                                 progress)
                         .onto(callers(cluster)));
     }

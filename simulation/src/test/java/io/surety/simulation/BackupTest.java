@@ -44,6 +44,29 @@ class BackupTest {
                 .hasSize(nodes);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aClusterThatSurvivedTwoStillDoesIfItsNewNodesAllow(int nodes) {
+        fleet.start("");
+        backUp();
+        restore(7);
+        goOnAndCheck();
+        assertThat(fleet.cluster.status(0).canLose()).isEqualTo(2);
+        fleet.contact = 0;
+        fleet.run(1);
+        fleet.cluster.machine(1).kill();
+        fleet.cluster.machine(2).kill();
+        BackupMachine second = new BackupMachine(simulation);
+        fleet.promise();
+        second.backUp(fleet.cluster);
+
+        fleet.stop();
+        fleet.moveTo(second.restore(nodes));
+
+        goOnAndCheck();
+        assertThat(fleet.cluster.status(0).canLose()).isEqualTo(nodes / 2);
+    }
+
     @Test
     void justTheWindowsThatOverlapTheTimeGivenUpSaySo() {
         fleet.start("");

@@ -3,6 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
+import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
+import io.surety.platform.sim.Simulation;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +27,13 @@ class CombinerTest {
 
     @Test
     void aBranchThatLosesEveryCombinerStillGivesItsOtherRows() {
-        LiveCluster live = new LiveCluster(42, 9, 6);
+        LiveCluster live = new LiveCluster(new SimulatedCluster(
+                new Simulation(42),
+                Collections.nCopies(9, ""),
+                FileSizes.DEFAULT,
+                NodeSettings.FAN_OUT,
+                6,
+                Redundancy.ONE));
         live.streamField = "max_rate: 200";
         live.start("outliers fallback: {rank_error: 0.5, min_coverage: 0.5}");
         live.run(15);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -50,8 +51,8 @@ class ContractTest {
                             + "SELECT home, COUNT(*) FILTER (WHERE m > fleet) AS above, COUNT(*) AS plugs FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home")
             .replace("HOP", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' MINUTE)");
 
-    private final SimulatedCluster cluster = new SimulatedCluster(5, 7);
-    private final Simulation simulation = cluster.simulation();
+    private SimulatedCluster cluster = new SimulatedCluster(5, 7);
+    private Simulation simulation = cluster.simulation();
     private final StreamModel model = new StreamModel(3_000);
     private String manifest = MANIFEST;
     private LongSupplier loads = () -> simulation.random().nextLong(1_000_000);
@@ -83,6 +84,7 @@ class ContractTest {
 
     @Test
     void withNoMaxRateATaskWaitsForALostPartitionAndSaysWhy() {
+        surviveOnlyOne();
         manifest = MANIFEST.replace("max_rate: 280", "").replace("ceiling: 1s", "ceiling: 4s");
         long from = startAndFill();
         cluster.machine(4).pause(8_000);
@@ -118,6 +120,7 @@ class ContractTest {
 
     @Test
     void aLostPartitionDelaysTheStrictTaskAndDegradesTheTolerantOneUntilItReturns() {
+        surviveOnlyOne();
         long from = startAndFill();
         cluster.machine(4).pause(8_000);
         cluster.machine(5).pause(8_000);
@@ -142,6 +145,11 @@ class ContractTest {
         assertThat(early.stream().map(ContractTest::label))
                 .contains("approximate degraded")
                 .endsWith("approximate");
+    }
+
+    private void surviveOnlyOne() {
+        cluster = new SimulatedCluster(5, 7, Redundancy.ONE);
+        simulation = cluster.simulation();
     }
 
     /** Returns the next window_end. */

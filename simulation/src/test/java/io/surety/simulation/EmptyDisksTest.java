@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.KeptBatches;
+import io.surety.api.Redundancy;
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,7 @@ class EmptyDisksTest extends Restoring {
 
     /** Returns the nodes that have it. */
     private int[] keepOneMessage() {
-        start(new SimulatedCluster(1, 9), withoutTasks(withPartitions(1)));
+        start(new SimulatedCluster(1, 9, Redundancy.ONE), withoutTasks(withPartitions(1)));
         keep(1);
         return IntStream.range(0, cluster.size())
                 .filter(node ->

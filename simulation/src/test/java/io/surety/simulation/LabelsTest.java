@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
@@ -19,7 +20,7 @@ class LabelsTest {
 
     @Test
     void coverageCountsAWithheldPartitionWhoseKeysAreAllNew() {
-        Homes homes = new Homes(5, 7);
+        Homes homes = new Homes(new SimulatedCluster(5, 7, Redundancy.ONE));
         homes.apply(
                 "",
                 Homes.task("strict", SUMS, ", fallback: {min_coverage: 0.99}"),
@@ -42,7 +43,7 @@ class LabelsTest {
 
     @Test
     void aResultWhoseRowsAreAllWithheldIsNotSkippedAsEmpty() {
-        Homes homes = new Homes(5, 7);
+        Homes homes = new Homes(new SimulatedCluster(5, 7, Redundancy.ONE));
         homes.apply("", Homes.task("t", SUMS, ", fallback: {min_coverage: 0.5}"));
         homes.run(5);
         long slide = homes.send(homes.simulation.nowMs(), 0, 60, homes.loads);

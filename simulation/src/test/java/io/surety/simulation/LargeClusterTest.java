@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ClusterStatus;
 import io.surety.api.FileSizes;
 import io.surety.api.Gateway;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
 import io.surety.platform.HeapBudget;
@@ -68,7 +69,7 @@ class LargeClusterTest {
     void aDistantNodeNeedsNoLinkToTheControlNodes() {
         LiveCluster live = start(4, 30);
         int distant = 29;
-        for (int node = 0; node < 3; node++) {
+        for (int node = 0; node < Redundancy.TWO.voters(); node++) {
             live.simulation
                     .network()
                     .cut(
@@ -101,7 +102,7 @@ class LargeClusterTest {
 
     /** What the last of ten nodes has for a subscriber, 2 s after some nodes lose their links to a feed's copies. */
     private static CompletableFuture<byte[]> readWithCopiesCutFrom(List<Integer> cutOff, boolean ofRows) {
-        LiveCluster live = new LiveCluster(5, 10);
+        LiveCluster live = new LiveCluster(5, 10, Redundancy.ONE);
         live.start(TASK + " priority: 0");
         List<String> holders = ofRows
                 ? live.placements().stream()

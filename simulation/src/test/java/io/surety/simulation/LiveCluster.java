@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ClusterStatus;
 import io.surety.api.FileSizes;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
 import io.surety.platform.sim.Simulation;
@@ -85,6 +86,10 @@ final class LiveCluster {
         this(new SimulatedCluster(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT, fanIn));
     }
 
+    LiveCluster(long seed, int nodes, Redundancy redundancy) {
+        this(new SimulatedCluster(seed, nodes, redundancy));
+    }
+
     LiveCluster(SimulatedCluster cluster) {
         this.cluster = cluster;
         simulation = cluster.simulation();
@@ -140,6 +145,14 @@ final class LiveCluster {
                         stream.partitions().stream().map(ClusterStatus.PartitionStatus::replicas),
                         stream.valueRanges().stream().map(ClusterStatus.RangeStatus::replicas))
                 .toList();
+    }
+
+    List<ClusterStatus.PartitionStatus> partitions() {
+        return status().streams().getFirst().partitions();
+    }
+
+    void runUntilItCanLose(int nodes, int seconds) {
+        runUntil("it could lose " + nodes, seconds, () -> status().canLose() == nodes);
     }
 
     String stateOf(int node) {

@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.Redundancy;
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -125,7 +126,7 @@ class OldControlNodesTest extends Restoring {
     }
 
     private List<SimulatedDisk.Copy> backUpAndMove() {
-        start(new SimulatedCluster(1, 9), withoutTasks(withPartitions(2)));
+        start(new SimulatedCluster(1, 9, Redundancy.ONE), withoutTasks(withPartitions(2)));
         List<SimulatedDisk.Copy> old = backUp();
         drainTheLastPartition();
         save(1, 1);

@@ -7,6 +7,7 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.FileSizes;
 import io.surety.api.NodeSettings;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
 import io.surety.platform.sim.SimulatedDisk;
@@ -333,7 +334,7 @@ class RecordTest {
 
     @Test
     void aCauseNamesTheNodesThatWereWaitedFor() {
-        LiveCluster live = new LiveCluster(1, 7);
+        LiveCluster live = new LiveCluster(1, 7, Redundancy.ONE);
         live.start("t priority: 0");
         ClusterStatus status = live.status();
         List<String> away = status.streams().getFirst().partitions().stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.api.ClusterStatus;
 import io.surety.api.FileSizes;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
@@ -167,7 +168,8 @@ class RemovalBesideAStaleNodeTest extends Restoring {
                 List.of("a", "b", "c", "a", "b", "c", "c"),
                 FileSizes.DEFAULT,
                 NodeSettings.FAN_OUT,
-                NodeSettings.FAN_IN);
+                NodeSettings.FAN_IN,
+                Redundancy.ONE);
         declare(withPartitions(21));
         closeThrough(0);
         cluster.simulation().runFor(3_000);
@@ -229,7 +231,7 @@ class RemovalBesideAStaleNodeTest extends Restoring {
     }
 
     private void form(int nodes) {
-        cluster = new SimulatedCluster(1, nodes);
+        cluster = new SimulatedCluster(1, nodes, Redundancy.ONE);
         declare(withoutTasks(withPartitions(2 * nodes)).replace("readings:", "other:"));
         cluster.simulation().runFor(10_000);
     }

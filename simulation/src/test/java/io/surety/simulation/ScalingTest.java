@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.FileSizes;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.platform.sim.Simulation;
 import java.util.Collections;
 import java.util.HashMap;
@@ -230,7 +231,7 @@ class ScalingTest {
 
     @Test
     void aDrainEndsThoughAMovesNewNodeDiesWithAnotherReplica() {
-        LiveCluster live = new LiveCluster(6, 7);
+        LiveCluster live = new LiveCluster(6, 7, Redundancy.ONE);
         live.start(STRICT);
         List<List<String>> before = live.placements();
         drain(live, 5);

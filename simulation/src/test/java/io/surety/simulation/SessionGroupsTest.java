@@ -15,6 +15,7 @@ import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
+import io.surety.api.Redundancy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -78,6 +79,25 @@ class SessionGroupsTest {
         cluster.awaitServing();
         publishThrough(0);
         cluster.simulation().requireNoHalt();
+    }
+
+    @Test
+    void onceTwoLossesAreToBeSurvivedTheyOutliveTwoDisks() {
+        cluster = new SimulatedCluster(1, 5, SNAPSHOT_OFTEN);
+        groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
+        publishThrough(0);
+        cluster.simulation().runFor(3_000);
+        cluster.simulation().await(cluster.gateway(0).survive(Redundancy.TWO));
+        while (cluster.status(4).canLose() < 2) {
+            assertThat(cluster.simulation().elapsedMs()).isLessThan(60_000);
+            cluster.simulation().runFor(100);
+        }
+
+        cluster.machine(0).kill();
+        cluster.machine(1).kill();
+        cluster.simulation().runFor(3_000);
+
+        publishThrough(4);
     }
 
     @Test

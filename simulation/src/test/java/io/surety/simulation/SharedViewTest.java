@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
 import io.surety.platform.HeapBudget;
@@ -210,7 +211,7 @@ class SharedViewTest {
 
     @Test
     void aRowThatIsOnlyWithheldIsToldFromOneThatHasLeft() {
-        homes = new Homes(5, 7);
+        homes = new Homes(new SimulatedCluster(5, 7, Redundancy.ONE));
         homes.windowSeconds = 1;
         start(120, 8);
         List<Follower> followers =

@@ -154,13 +154,17 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(Node::id).toList().indexOf(id);
     }
 
-    /** Freezes a node for a time, as a long collection or a stalled machine would. */
-    public void pause(int node, Duration time) throws IOException, InterruptedException {
-        signal(node, "STOP");
+    /** Freezes nodes for a time, as a long collection or a stalled machine would. */
+    public void pause(List<Integer> some, Duration time) throws IOException, InterruptedException {
         try {
+            for (int node : some) {
+                signal(node, "STOP");
+            }
             Thread.sleep(time);
         } finally {
-            signal(node, "CONT");
+            for (int node : some) {
+                signal(node, "CONT");
+            }
         }
     }
 

@@ -65,11 +65,12 @@ public record BackupDirectory(Path path) implements BackupIndex.Source {
     }
 
     /** Forms all the nodes into a new cluster. They have yet to load their windows. */
-    public void restore(ClusterApi nodes, boolean singleMachine) throws InterruptedException {
+    public void restore(ClusterApi nodes, boolean singleMachine, @Nullable Integer survive)
+            throws InterruptedException {
         System.out.println("Restoring " + describe(BackupIndex.readFrom(this)) + ".");
         try (HostCommand host = new HostCommand()) {
             Restore restore = new Restore(
-                    host.loop(), host.clock(), new SecureRandom(), this, singleMachine, new Printer("Sent"));
+                    host.loop(), host.clock(), new SecureRandom(), this, singleMachine, survive, new Printer("Sent"));
             ClusterMap map = host.await(restore.onto(callers(nodes)));
             System.out.println("Formed a new cluster of "
                     + NodeAddress.named(map.nodes().stream().map(NodeAddress::id)) + ".");

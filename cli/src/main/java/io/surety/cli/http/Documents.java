@@ -3,6 +3,7 @@ package io.surety.cli.http;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.client.ClusterApi;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -29,9 +30,17 @@ public final class Documents {
         return Json.MAPPER.readValue(api.get("/v1/record?from=" + from + "&until=" + until), RecordReport.class);
     }
 
-    public static void form(ClusterApi api, List<NodeAddress> nodes, boolean singleMachine)
+    public static void form(ClusterApi api, List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy)
             throws InterruptedException {
-        String body = Json.MAPPER.writeValueAsString(Map.of("nodes", nodes, "single_machine", singleMachine));
+        String body = Json.MAPPER.writeValueAsString(Map.of(
+                "nodes",
+                nodes,
+                "single_machine",
+                singleMachine,
+                "survive",
+                redundancy.survive(),
+                "computing",
+                redundancy.computing()));
         api.at(api.urls().subList(0, 1)).post("/v1/cluster", "application/json", body);
     }
 }

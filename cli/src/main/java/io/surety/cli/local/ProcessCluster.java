@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.cli.backup.BackupDirectory;
 import io.surety.cli.http.Documents;
 import io.surety.client.ClusterApi;
@@ -89,16 +90,16 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Starts the nodes, forms them if the directory is new, and returns once all serve. */
     public void start() throws IOException, InterruptedException {
-        start(List.of());
+        start(Redundancy.usualFor(layout.nodes()), List.of());
     }
 
-    /** The same, with more options for the first node's JVM. */
-    public void start(List<String> firstNodeOptions) throws IOException, InterruptedException {
+    /** The same, with what a new cluster is to survive, and more options for the first node's JVM. */
+    public void start(Redundancy redundancy, List<String> firstNodeOptions) throws IOException, InterruptedException {
         launch(firstNodeOptions);
         if (formedLayout(directory).isEmpty()) {
             // An earlier start may have been stopped between forming the cluster and recording it.
             if (awaitAll(status -> true).stream().allMatch(status -> status.cluster() == null)) {
-                Documents.form(api, layout.addresses(nodeSecrets != null), true);
+                Documents.form(api, layout.addresses(nodeSecrets != null), true, redundancy);
             }
             publish(LAYOUT_FILE, layout);
         }
@@ -106,10 +107,10 @@ public final class ProcessCluster implements AutoCloseable {
     }
 
     /** Starts the nodes of a new directory, restores a backup onto them, and returns once all serve. */
-    public void startFrom(BackupDirectory backup) throws IOException, InterruptedException {
+    public void startFrom(BackupDirectory backup, @Nullable Integer survive) throws IOException, InterruptedException {
         launch(List.of());
         var _ = awaitAll(status -> true);
-        backup.restore(api, true);
+        backup.restore(api, true, survive);
         publish(LAYOUT_FILE, layout);
         awaitServing();
     }

@@ -135,9 +135,9 @@ public final class ClosedInputs {
                     hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));
         }
         // The first replica leads, and so closes a slide before the others.
-        return hosts.contains(services.links().self())
-                ? rpc.askAny(hosts, patienceMs, PartitionCalls.COUNTS, request)
-                : rpc.askInTurn(hosts, patienceMs, PartitionCalls.COUNTS, request);
+        List<String> nearest = services.control().nearest(scope.hostOf(branch));
+        boolean computesHere = nearest.indexOf(services.links().self()) == 0;
+        return rpc.askInTurn(computesHere ? nearest : hosts, patienceMs, PartitionCalls.COUNTS, request);
     }
 
     /** Among hundreds of nodes one is always slow, so a second replica is asked as soon as a slide is overdue. */

@@ -182,7 +182,11 @@ public final class OpenInputs {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         if (branch.isLeaf()) {
-            return rpc.askAny(hosts, REPLICA_PATIENCE_MS, PartitionCalls.OPEN_COUNTS, request)
+            return rpc.askInTurn(
+                            services.control().nearest(scope.hostOf(branch)),
+                            REPLICA_PATIENCE_MS,
+                            PartitionCalls.OPEN_COUNTS,
+                            request)
                     .thenApply(Answer::value);
         }
         var about = new CombinerCalls.About<>(branch.keys(), request);

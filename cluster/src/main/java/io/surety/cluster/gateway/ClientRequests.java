@@ -5,6 +5,7 @@ import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
@@ -119,6 +120,11 @@ public final class ClientRequests {
                         new ControlCalls.Drain(id, drain, new Request(ticket)),
                         ControlView.PATIENCE_MS),
                 announcer::announce);
+    }
+
+    public CompletableFuture<ControlState> survive(Redundancy redundancy, Ticket ticket) {
+        ControlCalls.Survive order = new ControlCalls.Survive(redundancy, new Request(ticket));
+        return Async.then(loop, control.ask(ControlCalls.SURVIVE, order, ControlView.PATIENCE_MS), announcer::announce);
     }
 
     public CompletableFuture<ControlState> deleteTask(String name, Ticket ticket) {

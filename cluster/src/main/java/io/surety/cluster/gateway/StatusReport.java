@@ -43,6 +43,9 @@ public final class StatusReport {
                 reasons,
                 null,
                 false,
+                0,
+                0,
+                0,
                 null,
                 List.of(),
                 List.of(),
@@ -86,6 +89,9 @@ public final class StatusReport {
                             reasons.stream().limit(MAX_REASONS).toList(),
                             Long.toHexString(identity.clusterId()),
                             identity.singleMachine(),
+                            state.map().redundancy().survive(),
+                            state.map().redundancy().computing(),
+                            report.map(ControlCalls.Report::canLose).orElse(0),
                             report.map(ControlCalls.Report::controller).orElse(null),
                             nodes(
                                     links,
@@ -173,6 +179,9 @@ public final class StatusReport {
                     partition.parent() == null || partition.pending() ? null : partition.after(),
                     partition.through() == PartitionEntry.UNDECIDED ? null : partition.through(),
                     partition.placement().replicas(),
+                    partition.placement().replicas().stream()
+                            .filter(partition.placement().storing()::contains)
+                            .toList(),
                     links.leaders().known(stream.groupOf(partition.number()))));
         }
         List<ClusterStatus.RangeStatus> ranges = new ArrayList<>();

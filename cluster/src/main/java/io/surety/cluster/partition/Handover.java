@@ -39,9 +39,6 @@ final class Handover {
 
     private static final long MAX_REST_MS = 1_000;
 
-    /** A node leads a third of its children, and takes in as much for the others. */
-    private static final int REPLICAS_PER_LEADER = 3;
-
     private enum Step {
         IMPORT,
         INHERIT,
@@ -206,10 +203,12 @@ final class Handover {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();
             long startedMs = nowMs();
+            // A node leads one in so many of its children, and takes in as much for each of the others.
+            int replicas = entry.placement().replicas().size();
             return Async.then(
                     loop,
                     partition.takeIn(extract),
-                    _ -> Async.delay(loop, restMs(extract, mostBytes, REPLICAS_PER_LEADER * (nowMs() - startedMs))));
+                    _ -> Async.delay(loop, restMs(extract, mostBytes, replicas * (nowMs() - startedMs))));
         });
     }
 

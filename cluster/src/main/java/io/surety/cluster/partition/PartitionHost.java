@@ -60,6 +60,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final Arrival arrival;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private volatile Weight weight = Weight.NONE;
+    private boolean computes;
     private boolean hasCaughtUp;
     private boolean deleted;
 
@@ -166,6 +167,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         entry.placement().learners(),
                         entry.placement().replicas().getFirst());
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
+        computes = entry.placement().computes(services.links().self());
         handover.update(entry);
         arrival.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
@@ -242,7 +244,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
         Milestone.CLOSED.passed(services, blocks.id(), partition.closedThrough());
         blocks.grown();
-        headStart.plan();
+        if (computes) {
+            headStart.plan();
+        }
         handover.wake();
         producers.values().forEach(RowProducer::wake);
         weigh();

@@ -6,11 +6,11 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * The cheaper mode of a task under overload: one replica of a partition computes its rows, and the others copy them.
- * They are as exact and as durable as before, but if that replica fails, the others must first load their windows.
+ * Copies a task's rows from a peer in place of computing them: at a replica that only stores, and under overload at all but
+ * the first. They are as exact and as durable as before, but this replica must load its window before it can make any.
  */
 final class RowCopier {
     private static final long RETRY_MS = 200;
@@ -34,7 +34,9 @@ final class RowCopier {
     private final Producer producer;
     private final SourceWatch watch = new SourceWatch();
     private boolean lightened;
-    private @Nullable String source;
+    private boolean storing;
+    private List<String> sources = List.of();
+    private int failures;
     private boolean copying;
     private boolean pulling;
 
@@ -50,15 +52,18 @@ final class RowCopier {
         return copying;
     }
 
-    void update(boolean lighten, Placement placement) {
+    void update(boolean lighten, boolean stores, Placement placement) {
         String self = services.links().self();
         String first = placement.replicas().getFirst();
-        boolean computes = !lighten
-                || self.equals(first)
-                || self.equals(placement.destination().getFirst());
-        source = computes ? null : first;
+        storing = stores;
+        boolean computes = !stores
+                && (!lighten
+                        || self.equals(first)
+                        || self.equals(placement.destination().getFirst()));
+        // Readers wait at the first replica, so one that stores turns to the others before it.
+        sources = stores ? placement.computing().reversed() : computes ? List.of() : List.of(first);
         // At first the source may be behind for want of the very CPU that this frees. Later it must prove itself.
-        if (!computes && !lightened) {
+        if (stores || (!computes && !lightened)) {
             copying = true;
             watch.sentRows();
         }
@@ -68,19 +73,19 @@ final class RowCopier {
     }
 
     void stop() {
-        source = null;
+        sources = List.of();
         copying = false;
     }
 
     private void copy(Span span) {
-        if (source != null && span.through() >= producer.position()) {
+        if (!sources.isEmpty() && span.through() >= producer.position()) {
             copying = true;
             producer.copied(span);
         }
     }
 
     private void act(SourceWatch.Verdict verdict) {
-        if (verdict == SourceWatch.Verdict.FAILED && copying) {
+        if (verdict == SourceWatch.Verdict.FAILED && copying && !storing) {
             copying = false;
             producer.wake();
         } else if (verdict == SourceWatch.Verdict.WORKING && !copying && !producer.caughtUp()) {
@@ -94,10 +99,10 @@ final class RowCopier {
     }
 
     private void pull() {
-        String node = source;
-        if (node == null || pulling) {
+        if (sources.isEmpty() || pulling) {
             return;
         }
+        String node = sources.get(Math.floorMod(failures, sources.size()));
         pulling = true;
         long askedAtMs = nowMs();
         loop.when(
@@ -110,6 +115,7 @@ final class RowCopier {
                 },
                 failure -> {
                     var _ = Async.expected(failure);
+                    failures++;
                     act(watch.sentNone(
                             askedAtMs, nowMs(), services.links().peers().reachable(node)));
                     loop.schedule(RETRY_MS, () -> {

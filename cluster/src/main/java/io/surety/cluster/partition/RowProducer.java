@@ -119,7 +119,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         heap.describe("the groups of " + task.name(), entry.pending() ? Integer.MIN_VALUE : priority);
         lightened = map.overload().lightens(task.id());
         restoring = !lightened && (copier.copying() || (restoring && !run.caughtUp));
-        copier.update(lightened && !finished(), entry.placement());
+        boolean stores = !entry.placement().computes(services.links().self());
+        copier.update(lightened && !finished(), stores && !finished(), entry.placement());
         if (copier.copying()) {
             startRun(Math.max(run.position, resumePoint()));
         }

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Keeps a {@link TaskGather} on every control node, for each task that needs one. The root takes the first answer, so a
+ * Keeps a {@link TaskGather} on the control nodes that compute, for each task that needs one. The root takes the first answer, so a
  * new controller has nothing to load. Used on the main loop.
  */
 public final class Gathers {
@@ -72,7 +72,7 @@ public final class Gathers {
                 .filter(id -> Objects.requireNonNull(gathers.get(id)).guard.mayRetry())
                 .forEach(this::drop);
         Set<Long> unwanted = new TreeSet<>(gathers.keySet());
-        if (services.control().controllers().contains(services.links().self())) {
+        if (state.map().control().computes(services.links().self())) {
             state.map().tasks().stream()
                     .filter(task -> task.plan().gathersAcrossPartitions())
                     .flatMap(task -> state.startedTask(task.id()).stream())

@@ -35,7 +35,7 @@ final class GatherProgress {
         failures.removeIf(run -> run.through() <= decided);
         if (!asking && rowsThrough > through) {
             asking = true;
-            List<String> hosts = services.control().replicas(FeedId.results(taskId));
+            List<String> hosts = services.control().map().computingOf(FeedId.results(taskId));
             GatherCalls.Request request = new GatherCalls.Request(taskId, through, rowsThrough);
             Async.when(
                     loop,

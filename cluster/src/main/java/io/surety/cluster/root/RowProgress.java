@@ -181,7 +181,7 @@ final class RowProgress {
                         .collect(Collectors.joining(", "))
                 + " on "
                 + NodeAddress.named(
-                        laggards(slide).flatMap(followed -> followed.entry.placement().replicas().stream()));
+                        laggards(slide).flatMap(followed -> followed.entry.placement().computing().stream()));
     }
 
     /** When the most stubborn of the partitions that lack a slide last moved. */

@@ -1,12 +1,12 @@
 package io.surety.cluster.root;
 
+import io.surety.api.Redundancy;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
-import io.surety.mesh.Identity;
 import io.surety.mesh.Rpc;
 import io.surety.operators.counts.RankBounds;
 import io.surety.platform.Loop;
@@ -121,7 +121,7 @@ final class WindowEstimator {
         Rpc rpc = services.links().rpc();
         List<String> owners = services.control().replicas(range.ring());
         RangeCalls.TotalsRequest request = new RangeCalls.TotalsRequest(range, slide);
-        return ranges > Identity.REPLICAS
+        return ranges > Redundancy.OWNERS
                 ? rpc.askInTurn(owners, OWNER_PATIENCE_MS, RangeCalls.OVERLAY, request)
                 : rpc.askAny(owners, OWNER_PATIENCE_MS, RangeCalls.OVERLAY, request);
     }

@@ -81,7 +81,7 @@ public final class FanIn {
             PartitionPoll.Topic topic, PartitionPoll.Ask ask) {
         PartitionCalls.RowsRequest request = requestOf(topic, ask);
         return links.rpc()
-                .askAny(control.replicas(request.blocks()), topic.patienceMs(), PartitionCalls.ROWS_REACHED, request)
+                .askInTurn(control.nearest(request.blocks()), topic.patienceMs(), PartitionCalls.ROWS_REACHED, request)
                 .thenApply(Answer::value);
     }
 

@@ -1,7 +1,7 @@
 package io.surety.control.catalog;
 
+import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
-import io.surety.mesh.Identity;
 import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class BoundaryMoves {
 
     /** With no more nodes than replicas, every node holds every range. */
     public static boolean canBeSkewed(ClusterMap map, CountsEntry counts) {
-        return map.nodes().size() > Identity.REPLICAS && counts.measure().value() != null;
+        return map.nodes().size() > Redundancy.OWNERS && counts.measure().value() != null;
     }
 
     public static boolean canMove(ClusterMap map, StreamEntry stream) {
@@ -64,7 +64,7 @@ public final class BoundaryMoves {
         int added = Math.max(0, Placer.rangeCount(map) - counts.ranges().size());
         List<CountsEntry.Range> ranges = Stream.concat(
                         counts.ranges().stream(),
-                        Placer.spread(draft, added).stream()
+                        Placer.spread(draft, Part.Kind.RANGE, added).stream()
                                 .map(placement -> new CountsEntry.Range(ValueRange.ALL, placement, draft.version())))
                 .toList();
         List<ValueRange> values = load.split(ranges.size());

@@ -90,6 +90,18 @@ final class Capacity {
                 });
     }
 
+    /** Comes after a change of redundancy, given the map from before it. */
+    static void requireRoomForMoreCopies(Draft draft, ClusterMap before) {
+        List<NodeAddress> nodes = Placer.nodesFor(draft);
+        excess(
+                        shareOf(before, before.manifest(), nodes),
+                        shareOf(draft.map(), before.manifest(), nodes),
+                        draft.leastSize(nodes))
+                .ifPresent(excess -> {
+                    throw new SuretyException(ErrorCode.CONFLICT, "a node would hold " + excess + "; add nodes first");
+                });
+    }
+
     /** Comes before a restore, whose nodes hold nothing yet. */
     static void requireRoomForAll(Draft draft) {
         List<NodeAddress> nodes = Placer.nodesFor(draft);
@@ -161,7 +173,7 @@ final class Capacity {
             bytes += partitions * (PARTITION_BYTES + keyed * KEYED_TASK_BYTES)
                     + ranges * (RANGE_BYTES + partitions * RANGE_BYTES_A_PARTITION);
         }
-        double share = Placer.largestShare(nodes);
+        double share = Zones.largestShare(nodes, map.redundancy().voters());
         return new Share(
                 Math.round(share * (double) allPartitions),
                 Math.round(share * (double) feeds),

@@ -21,7 +21,12 @@ public final class CarriedMap {
         Draft draft = new Draft(
                 missed
                         ? new ControlState(
-                                logged.version(), map, newest.clocks(), marks(logged, newest), newest.settled())
+                                logged.version(),
+                                map,
+                                newest.clocks(),
+                                marks(logged, newest),
+                                newest.attendance(),
+                                newest.settled())
                         : logged,
                 nowMs);
         draft.skipVersionsThrough(newest.version());
@@ -52,7 +57,7 @@ public final class CarriedMap {
         return marks;
     }
 
-    /** Such counts cannot be computed again, but they were on two disks. */
+    /** Such counts cannot be computed again, but they were safe. */
     private static void keepIfBoundariesAreForgotten(Draft draft, CountsEntry counts, ControlState newest) {
         FeedId rings = FeedId.counts(counts.id(), 0);
         if (counts.layoutAt(draft.markOf(rings).safe() + 1).isEmpty()) {

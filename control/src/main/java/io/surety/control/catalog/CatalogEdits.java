@@ -116,7 +116,7 @@ public final class CatalogEdits {
                     Partitioning.initial(
                             draft,
                             wanted.partitions() > 0
-                                    ? Placer.spread(draft, wanted.partitions())
+                                    ? Placer.spread(draft, Part.Kind.PARTITION, wanted.partitions())
                                     : Placer.placePartitions(draft)),
                     List.of());
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");

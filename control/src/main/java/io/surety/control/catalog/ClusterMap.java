@@ -3,6 +3,7 @@ package io.surety.control.catalog;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public record ClusterMap(
         long version,
         long lastId,
         boolean singleMachine,
+        Redundancy redundancy,
         List<NodeAddress> nodes,
         List<Enrolment> enrolments,
         List<String> removed,
@@ -56,6 +58,7 @@ public record ClusterMap(
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
+        redundancy = Objects.requireNonNullElse(redundancy, Redundancy.ONE);
         sessions = Objects.requireNonNullElse(sessions, List.of());
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
         enrolments = Objects.requireNonNullElse(enrolments, List.of());
@@ -208,6 +211,11 @@ public record ClusterMap(
     /** Empty for a feed that does not exist. */
     public List<String> replicasOf(FeedId feed) {
         return placementOf(feed).map(Placement::replicas).orElse(List.of());
+    }
+
+    /** Those of its replicas that run operators. */
+    public List<String> computingOf(FeedId feed) {
+        return placementOf(feed).map(Placement::computing).orElse(List.of());
     }
 
     /** The replicas, and the node that a copy is moving to or from. */

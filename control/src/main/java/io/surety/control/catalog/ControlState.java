@@ -26,14 +26,25 @@ public record ControlState(
         ClusterMap map,
         SortedMap<Long, ManualClock> clocks,
         SortedMap<String, Mark> marks,
+        Attendance attendance,
         SortedMap<Long, Long> settled) {
+    public ControlState {
+        attendance = Objects.requireNonNullElse(attendance, Attendance.FULL);
+    }
+
     /** A later state, without its map if the receiver has that already. */
     public record Update(
             long version,
             @Nullable ClusterMap map,
             SortedMap<Long, ManualClock> clocks,
             SortedMap<String, Mark> marks,
+            Attendance attendance,
             SortedMap<Long, Long> settled) {
+        /** The whole state, given its map. */
+        public ControlState with(ClusterMap whole) {
+            return new ControlState(version, whole, clocks, marks, attendance, settled);
+        }
+
         /** Whether it was drafted on a state. Only a resumption skips versions. */
         public boolean follows(ControlState base) {
             return version == base.version + 1
@@ -59,12 +70,14 @@ public record ControlState(
                 0,
                 0,
                 identity.singleMachine(),
+                identity.formedWith(),
                 identity.founders(),
                 List.of(),
                 List.of(),
                 List.of(),
                 Overload.NONE,
-                Placement.on(identity.foundingControllers()),
+                Placement.on(
+                        identity.foundingControllers(), identity.formedWith().computing()),
                 null,
                 List.of(),
                 List.of(),
@@ -75,7 +88,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 Backups.NONE);
-        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>());
     }
 
     /** The founding state with the members and control nodes that were last heard of, for a node that has stored no other. */
@@ -85,17 +98,21 @@ public record ControlState(
         identity.nodes().forEach(draft::put);
         identity.removed().forEach(draft::removeNode);
         draft.placeControl(first.map.control().moveTo(identity.controllers()));
-        return new ControlState(0, draft.map(), first.clocks, first.marks, first.settled);
+        return first.with(draft.map());
     }
 
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
-        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, settled);
+        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled);
     }
 
     public ControlState apply(Update update) {
-        return new ControlState(
-                update.version, update.map == null ? map : update.map, update.clocks, update.marks, update.settled);
+        return update.with(update.map == null ? map : update.map);
+    }
+
+    /** With another cluster's nodes. */
+    ControlState with(ClusterMap other) {
+        return new ControlState(version, other, clocks, marks, Attendance.FULL, settled);
     }
 
     /** For a started stream. It only grows, and is always past the clock as of this state's commit. */

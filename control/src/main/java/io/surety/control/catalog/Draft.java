@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ public final class Draft {
     private final List<Resumption> resumptions;
     private List<String> unreachable = List.of();
     private Map<String, NodeSize> sizes = Map.of();
+    private Attendance attendance;
+    private Redundancy redundancy;
     private Overload overload;
     private Backups backups;
     private Placement control;
@@ -66,6 +69,8 @@ public final class Draft {
         marks = new TreeMap<>(base.marks());
         draining = new ArrayList<>(map.draining());
         resumptions = new ArrayList<>(map.resumptions());
+        attendance = base.attendance();
+        redundancy = map.redundancy();
         overload = map.overload();
         backups = map.backups();
         control = map.control();
@@ -97,7 +102,7 @@ public final class Draft {
             long ahead = dueThrough(stream) + BoundaryMoves.leadSlides(map, stream);
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
-        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), settled);
+        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled);
     }
 
     public long newId() {
@@ -129,6 +134,10 @@ public final class Draft {
         resumptions.add(new Resumption(token, base.version(), safe, byRemoval));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
         interruptLoads();
+        if (!byRemoval) {
+            // The whole cluster may have been stopped, and the first nodes to stop are not lost for that.
+            attendance = attendance.withDown(Set.of(), clusterTimeMs);
+        }
     }
 
     void interruptLoads() {
@@ -194,6 +203,7 @@ public final class Draft {
         nodes.remove(id);
         enrolments.removeIf(enrolment -> enrolment.node().equals(id));
         removed.add(id);
+        attendance = attendance.withoutCold(List.of(id));
         draining.remove(id);
     }
 
@@ -222,6 +232,18 @@ public final class Draft {
     /** Null lets the stream take readings. */
     public void setPushBack(long streamId, @Nullable String cause) {
         pushedBack.compute(streamId, (_, _) -> cause);
+    }
+
+    void setRedundancy(Redundancy wanted) {
+        redundancy = wanted;
+    }
+
+    public Attendance attendance() {
+        return attendance;
+    }
+
+    public void put(Attendance changed) {
+        attendance = changed;
     }
 
     public void setOverload(Overload newOverload) {
@@ -275,7 +297,7 @@ public final class Draft {
     }
 
     private ControlState withClocks() {
-        return new ControlState(version(), base.map(), clocks, marks, base.settled());
+        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled());
     }
 
     /** The last slide whose boundaries an owner may already rely on. */
@@ -319,6 +341,7 @@ public final class Draft {
                 version,
                 lastId,
                 base.map().singleMachine(),
+                redundancy,
                 List.copyOf(nodes.values()),
                 List.copyOf(enrolments),
                 List.copyOf(removed),

@@ -15,7 +15,8 @@ public record KeptEntry(long version, Placement placement) {
 
     public static void create(Draft draft) {
         if (draft.map().kept() == null) {
-            draft.put(new KeptEntry(draft.version(), Placer.spread(draft, 1).getFirst()));
+            draft.put(new KeptEntry(
+                    draft.version(), Placer.spread(draft, Part.Kind.CONTROL, 1).getFirst()));
             draft.record("placed the kept messages", "a message was refused");
         }
     }

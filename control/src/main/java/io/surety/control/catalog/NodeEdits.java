@@ -1,8 +1,8 @@
 package io.surety.control.catalog;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.mesh.Generation;
-import io.surety.mesh.Identity;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.List;
@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class NodeEdits {
-    /** One copy alone must never pass for a majority, so a part with fewer than this can never be rebuilt. */
-    public static final int FEWEST_COPIES = 2;
 
     private NodeEdits() {}
 
@@ -48,6 +46,7 @@ public final class NodeEdits {
             draft.record("added node " + node.id(), "it asked to join");
         }
         draft.put(node);
+        draft.put(draft.attendance().withCold(node.id()));
     }
 
     /** Takes how many nodes had been removed when the groups were seen to outlive these, or null if it is too late to refuse. */
@@ -81,10 +80,11 @@ public final class NodeEdits {
     public static void requireCopiesWithout(ClusterMap map, List<String> ids) {
         for (Part part : Part.allOf(map)) {
             List<String> hosts = part.placement().hosts();
-            long left = hosts.stream()
+            List<String> left = hosts.stream()
                     .filter(node -> !ids.contains(node) && !map.removed().contains(node))
-                    .count();
-            if (hosts.stream().anyMatch(ids::contains) && left < FEWEST_COPIES) {
+                    .toList();
+            if (hosts.stream().anyMatch(ids::contains)
+                    && !part.hasCopiesOn(left, part.fewestCopies(map.redundancy()))) {
                 throw wouldStrand(ids, hosts, part.title());
             }
         }
@@ -121,14 +121,39 @@ public final class NodeEdits {
             return;
         }
         if (drain) {
-            if (map.nodes().size() - map.draining().size() <= Identity.REPLICAS) {
+            int voters = map.redundancy().voters();
+            if (map.nodes().size() - map.draining().size() <= voters) {
                 throw new SuretyException(
                         ErrorCode.CONFLICT,
-                        "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
+                        "without " + id + ", fewer than " + voters + " nodes would hold copies; add a node first"
+                                + (map.redundancy().survive() > 1 ? ", or run `surety survive 1`" : ""));
             }
             Capacity.requireRoomWithout(draft, id);
         }
         draft.setDraining(id, drain);
         draft.record((drain ? "began to drain " : "stopped draining ") + id, "requested");
+    }
+
+    /** The controller then adds or drops replicas, one of each part at a time. */
+    public static void survive(Draft draft, Redundancy wanted) {
+        ClusterMap before = draft.map();
+        if (wanted.equals(before.redundancy())) {
+            return;
+        }
+        draft.setRedundancy(wanted);
+        if (wanted.survive() > before.redundancy().survive()) {
+            int nodes = before.nodes().size() - before.draining().size();
+            if (nodes < wanted.voters()) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "surviving the loss of " + wanted.survive() + " needs " + wanted.voters()
+                                + " nodes that hold copies, and there are " + nodes + "; add nodes first");
+            }
+            Capacity.requireRoomForMoreCopies(draft, before);
+        }
+        draft.record(
+                "set survive to " + wanted.survive() + ", with " + wanted.computing() + " of " + wanted.voters()
+                        + " replicas computing",
+                "requested");
     }
 }

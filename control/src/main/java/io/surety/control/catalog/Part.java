@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,11 @@ public record Part(Kind kind, String name, @Nullable String group, String title,
         /** The control group, and the side groups. None is moved for balance. */
         CONTROL,
         PARTITION,
-        RANGE
+        RANGE;
+
+        int copies(Redundancy redundancy) {
+            return this == RANGE ? Redundancy.OWNERS : redundancy.voters();
+        }
     }
 
     public static List<Part> allOf(ClusterMap map) {
@@ -53,6 +58,33 @@ public record Part(Kind kind, String name, @Nullable String group, String title,
                 .map(group -> group.with(place.apply(side(group))))
                 .toList());
         map.streams().forEach(stream -> draft.put(placed(stream, place)));
+    }
+
+    /** How many replicas it should have. */
+    public int wantedCopies(Redundancy redundancy) {
+        return kind.copies(redundancy);
+    }
+
+    /** How many copies it needs to run. A value range goes on with a single owner. */
+    public int quorum() {
+        return kind == Kind.RANGE
+                ? 1
+                : Redundancy.majorityOf(placement.replicas().size());
+    }
+
+    /** No copy is given up unless so many are left, since fewer may all lack something that was saved. */
+    public int fewestCopies(Redundancy redundancy) {
+        return kind == Kind.RANGE ? Redundancy.OWNERS - redundancy.survive() : quorum();
+    }
+
+    /** Whether these of its hosts make so many copies. One in transit may have nothing yet, so it is never enough alone. */
+    public boolean hasCopiesOn(List<String> hosts, int copies) {
+        return hosts.size() >= copies && hosts.stream().anyMatch(placement.replicas()::contains);
+    }
+
+    /** Whether only some of its replicas need run operators. */
+    public boolean hasRoles() {
+        return kind == Kind.PARTITION || name.equals(CONTROL);
     }
 
     public Part with(Placement newPlacement) {

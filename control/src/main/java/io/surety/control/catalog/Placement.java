@@ -1,7 +1,10 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.consensus.GroupStatus;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +13,17 @@ import org.jspecify.annotations.Nullable;
  * wait for a copy that is still filling or already stale.
  *
  * @param founders the nodes that it began on
- * @param replicas the nodes that serve it now; the first should lead
+ * @param replicas the nodes that serve it now; those that compute come first, and the first should lead
+ * @param storing the hosts that vote and hold every feed, but run no operators
  */
 public record Placement(
         List<String> founders,
         List<String> replicas,
-        @Nullable Move move) {
+        @Nullable Move move,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> storing) {
+    /** Where a part's additional replica moves from, and where one that it can do without moves to. */
+    public static final String NOWHERE = "";
+
     /**
      * One replica on its way to another node.
      *
@@ -28,25 +36,78 @@ public record Placement(
         }
     }
 
+    public Placement {
+        List<String> all = replicas;
+        List<String> named = Objects.requireNonNullElse(storing, List.of());
+        // Should the last replica that computes be removed, the next takes over.
+        List<String> idle = named.stream()
+                .filter(node ->
+                        all.contains(node) || (move != null && move.extra().equals(node)))
+                .filter(node -> !named.containsAll(all) || !node.equals(all.getFirst()))
+                .toList();
+        storing = idle;
+        replicas = idle.isEmpty()
+                ? all
+                : all.stream().sorted(Comparator.comparing(idle::contains)).toList();
+    }
+
     public static Placement on(List<String> nodes) {
-        return new Placement(nodes, nodes, null);
+        return new Placement(nodes, nodes, null, List.of());
+    }
+
+    /** The same, where only the first so many compute. */
+    public static Placement on(List<String> nodes, int computing) {
+        return new Placement(nodes, nodes, null, nodes.stream().skip(computing).toList());
+    }
+
+    /** For a part that does not exist yet, and so can simply begin at its destination. */
+    public Placement refounded() {
+        return new Placement(destination(), destination(), null, storing);
     }
 
     /** With these replicas, and no move. */
     public Placement moveTo(List<String> nodes) {
-        return new Placement(founders, nodes, null);
+        return new Placement(founders, nodes, null, storing);
     }
 
+    /** The new copy computes unless the one that it replaces does not. */
     public Placement startMove(String from, String to) {
-        return new Placement(founders, replicas, new Move(from, to, false));
+        return new Placement(founders, replicas, new Move(from, to, false), storing)
+                .withRole(to, !storing.contains(from));
     }
 
     /** Has {@code to} take the place of {@code from}, which keeps its copy for now. */
     public Placement retire(String from, String to) {
+        if (from.equals(NOWHERE)) {
+            return moveTo(Stream.concat(replicas.stream(), Stream.of(to)).toList());
+        }
         return new Placement(
                 founders,
-                replicas.stream().map(node -> node.equals(from) ? to : node).toList(),
-                new Move(from, to, true));
+                replicas.stream()
+                        .map(node -> node.equals(from) ? to : node)
+                        .filter(node -> !node.equals(NOWHERE))
+                        .toList(),
+                new Move(from, to, true),
+                storing);
+    }
+
+    /** A replica that begins to compute comes after those that do already. */
+    public Placement withRole(String host, boolean computes) {
+        Stream<String> others = storing.stream().filter(node -> !node.equals(host));
+        return new Placement(
+                founders, replicas, move, (computes ? others : Stream.concat(others, Stream.of(host))).toList());
+    }
+
+    /** The replicas that run operators. */
+    public List<String> computing() {
+        return storing.isEmpty()
+                ? replicas
+                : replicas.stream().filter(node -> !storing.contains(node)).toList();
+    }
+
+    /** Whether a node runs the part's operators, as one that it is moving to or from may. */
+    public boolean computes(String node) {
+        return (replicas.contains(node) || inTransitAt(node)) && !storing.contains(node);
     }
 
     /** Every node that keeps a copy. */

@@ -1,7 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.NodeAddress;
-import io.surety.mesh.Identity;
+import io.surety.api.Redundancy;
 import io.surety.operators.counts.ValueRange;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Measure;
@@ -9,14 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses the nodes that new parts begin on. */
@@ -28,12 +24,13 @@ public final class Placer {
     private Placer() {}
 
     static List<Placement> placePartitions(Draft draft) {
-        return spread(draft, partitionCount(nodesFor(draft).size()));
+        return spread(draft, Part.Kind.PARTITION, partitionCount(nodesFor(draft).size()));
     }
 
     /** For a new stream that asks for no number. */
     static int partitionCount(int nodes) {
-        return Math.min(StreamDefinition.MAX_PARTITIONS, PARTITIONS_PER_NODE * Math.max(Identity.REPLICAS, nodes));
+        return Math.min(
+                StreamDefinition.MAX_PARTITIONS, PARTITIONS_PER_NODE * Math.max(Redundancy.ONE.voters(), nodes));
     }
 
     /** How many value ranges a measure may grow to. */
@@ -44,82 +41,55 @@ public final class Placer {
     static List<CountsEntry.Range> placeRanges(Draft draft, Measure measure) {
         List<ValueRange> ranges =
                 ValueRange.split(measure, Math.min(MAX_RANGES, nodesFor(draft).size()));
-        List<Placement> placements = spread(draft, ranges.size());
+        List<Placement> placements = spread(draft, Part.Kind.RANGE, ranges.size());
         return IntStream.range(0, ranges.size())
                 .mapToObj(index -> new CountsEntry.Range(ranges.get(index), placements.get(index), draft.version()))
                 .toList();
     }
 
     /** Consecutive nodes, least loaded first, so that each leads and follows as often as any other. */
-    public static List<Placement> spread(Draft draft, int parts) {
-        return spreadOver(nodesFor(draft), parts);
+    static List<Placement> spread(Draft draft, Part.Kind kind, int parts) {
+        Redundancy redundancy = draft.map().redundancy();
+        return spreadOver(nodesFor(draft, kind.copies(redundancy)), redundancy, kind, parts);
     }
 
-    /** Leaves out the crowded nodes, unless that would leave a part with fewer replicas or zones. */
+    /** Partitions that leave out the crowded nodes, unless they would then have fewer replicas or zones. */
     static List<Placement> spread(Draft draft, int parts, Set<String> crowded) {
+        Redundancy redundancy = draft.map().redundancy();
+        int copies = redundancy.voters();
         List<NodeAddress> all = nodesFor(draft);
         List<NodeAddress> roomy =
                 all.stream().filter(node -> !crowded.contains(node.id())).toList();
-        return spreadOver(roomy.size() >= Identity.REPLICAS && zones(roomy) == zones(all) ? roomy : all, parts);
+        boolean enough = roomy.size() >= copies && Zones.leastShared(roomy, copies) == Zones.leastShared(all, copies);
+        return spreadOver(enough ? roomy : all, redundancy, Part.Kind.PARTITION, parts);
     }
 
-    /** The share of all parts that the busiest of these nodes holds. Zones come before balance, so a small one's hold more. */
-    static double largestShare(List<NodeAddress> nodes) {
-        List<Long> largestFirst = nodes.stream()
-                .collect(Collectors.groupingBy(NodeAddress::failureDomain, Collectors.counting()))
-                .values()
-                .stream()
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        double share = (double) Identity.REPLICAS / nodes.size();
-        long zones = zones(nodes);
-        long outside = nodes.size();
-        for (int largest = 1; largest < zones; largest++) {
-            outside -= largestFirst.get(largest - 1);
-            share = Math.max(share, (double) (zones - largest) / (double) outside);
-        }
-        return Math.min(1, share);
-    }
-
-    private static long zones(List<NodeAddress> nodes) {
-        return nodes.stream()
-                .map(NodeAddress::failureDomain)
-                .distinct()
-                .limit(Identity.REPLICAS)
-                .count();
-    }
-
-    private static List<Placement> spreadOver(List<NodeAddress> nodes, int parts) {
-        long zones = zones(nodes);
+    private static List<Placement> spreadOver(
+            List<NodeAddress> nodes, Redundancy redundancy, Part.Kind kind, int parts) {
+        int copies = kind.copies(redundancy);
+        int leastShared = Zones.leastShared(nodes, copies);
         List<Placement> placements = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int first = (int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part);
-            List<String> replicas = new ArrayList<>(threeFrom(nodes, first, zones));
-            // Followers stand for election in their order, so they take turns, and share what a lost leader led.
-            if (part / nodes.size() % 2 == 1) {
-                Collections.reverse(replicas.subList(1, replicas.size()));
+            List<String> replicas = new ArrayList<>(Zones.pick(nodes, first, copies, leastShared));
+            // Followers stand for election in their order, so the first two take turns, and share what a lost leader
+            // led.
+            if (part / nodes.size() % 2 == 1 && replicas.size() > 2) {
+                Collections.swap(replicas, 1, 2);
             }
-            placements.add(Placement.on(List.copyOf(replicas)));
+            placements.add(
+                    Placement.on(List.copyOf(replicas), kind == Part.Kind.PARTITION ? redundancy.computing() : copies));
         }
         return placements;
     }
 
-    /** Goes round the ring only until it has seen enough nodes and zones. */
-    private static List<String> threeFrom(List<NodeAddress> ring, int first, long zones) {
-        List<NodeAddress> seen = new ArrayList<>();
-        Set<String> seenZones = new HashSet<>();
-        while (seen.size() < ring.size() && (seen.size() < Identity.REPLICAS || seenZones.size() < zones)) {
-            seen.add(ring.get((first + seen.size()) % ring.size()));
-            seenZones.add(seen.getLast().failureDomain());
-        }
-        return byTurnsOfZone(seen).stream()
-                .limit(Identity.REPLICAS)
-                .map(NodeAddress::id)
-                .toList();
+    /** For a consensus group. */
+    static List<NodeAddress> nodesFor(Draft draft) {
+        return nodesFor(draft, draft.map().redundancy().voters());
     }
 
-    /** Unreachable nodes are used only where there would otherwise be fewer than three. */
-    static List<NodeAddress> nodesFor(Draft draft) {
+    /** Unreachable nodes are used only where there would otherwise be too few for so many copies. */
+    private static List<NodeAddress> nodesFor(Draft draft, int copies) {
         ClusterMap map = draft.map();
         Map<String, Integer> load = new HashMap<>();
         Part.allOf(map).stream()
@@ -131,20 +101,9 @@ public final class Placer {
         long fit = map.nodes().stream()
                 .filter(node -> unfitness.applyAsInt(node) == 0)
                 .count();
-        return byTurnsOfZone(map.nodes().stream()
+        return Zones.byTurns(map.nodes().stream()
                 .sorted(Comparator.comparingInt(unfitness).thenComparing(node -> load.getOrDefault(node.id(), 0)))
-                .limit(Math.max(Identity.REPLICAS, fit))
+                .limit(Math.max(copies, fit))
                 .toList());
-    }
-
-    /** The first node of every zone, then the second of each, and so on. */
-    private static List<NodeAddress> byTurnsOfZone(List<NodeAddress> nodes) {
-        Map<String, Integer> seen = new HashMap<>();
-        SortedMap<Integer, List<NodeAddress>> turns = new TreeMap<>();
-        for (NodeAddress node : nodes) {
-            turns.computeIfAbsent(seen.merge(node.failureDomain(), 1, Integer::sum), _ -> new ArrayList<>())
-                    .add(node);
-        }
-        return turns.values().stream().flatMap(List::stream).toList();
     }
 }

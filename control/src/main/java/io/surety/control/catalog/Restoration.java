@@ -22,8 +22,8 @@ public final class Restoration {
     public static ControlState of(
             ControlState saved, Identity cluster, Map<String, NodeSize> sizes, List<Backups.Gap> gaps, long nowMs) {
         ClusterMap empty = ControlState.founding(cluster).map();
-        Draft draft = new Draft(
-                new ControlState(saved.version(), empty, saved.clocks(), saved.marks(), saved.settled()), nowMs);
+        Draft draft = new Draft(saved.with(empty), nowMs);
+
         ClusterMap old = saved.map();
         draft.skipIdsThrough(old.lastId());
         old.streams().forEach(draft::put);
@@ -46,8 +46,8 @@ public final class Restoration {
         Map<Part.Kind, Iterator<Placement>> places = new EnumMap<>(Part.Kind.class);
         Part.allOf(draft.map()).stream()
                 .collect(Collectors.groupingBy(Part::kind))
-                .forEach((kind, parts) ->
-                        places.put(kind, Placer.spread(draft, parts.size()).iterator()));
+                .forEach((kind, parts) -> places.put(
+                        kind, Placer.spread(draft, kind, parts.size()).iterator()));
         Part.placeAll(
                 draft,
                 part -> part.name().equals(Part.CONTROL)

@@ -21,7 +21,9 @@ public record SideGroup(String name, long version, Placement placement) {
         ClusterMap map = draft.map();
         if (map.sessions().isEmpty()) {
             List<Placement> placements = Placer.spread(
-                    draft, Math.min(MAX_SESSION_GROUPS, map.nodes().size()));
+                    draft,
+                    Part.Kind.CONTROL,
+                    Math.min(MAX_SESSION_GROUPS, map.nodes().size()));
             draft.putSessions(IntStream.range(0, placements.size())
                     .mapToObj(index -> new SideGroup(SESSIONS + index, draft.version(), placements.get(index)))
                     .toList());

@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
+import io.surety.api.Redundancy;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
@@ -61,6 +62,13 @@ public final class UserEdits {
     public static void drain(Draft draft, String node, boolean drain, Request request) {
         request.once(draft, () -> {
             NodeEdits.drain(draft, node, drain);
+            return Request.NO_CHANGES;
+        });
+    }
+
+    public static void survive(Draft draft, Redundancy wanted, Request request) {
+        request.once(draft, () -> {
+            NodeEdits.survive(draft, wanted);
             return Request.NO_CHANGES;
         });
     }

@@ -5,6 +5,7 @@ import io.surety.control.catalog.Placement;
 import io.surety.dataflow.load.NodeLoad;
 import io.surety.dataflow.load.Weight;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Evens out the nodes' load by moving replicas, and then leaders. A part's {@link Weight} comes from its readings, and a
+ * Evens out the nodes' load by moving replicas, then which of them compute, and leaders. A part's {@link Weight} comes from its readings, and a
  * change must leave its two nodes clearly closer than they were, so a steady load causes none, however noisy the machines.
  */
 final class Balancer {
@@ -122,6 +123,9 @@ final class Balancer {
             for (int change = 0; change < LEADER_CHANGES_PER_SURVEY; change++) {
                 moveLeader(layout, movable, nowMs);
             }
+            if (!layout.overloaded()) {
+                moveComputing(layout, movable, nowMs);
+            }
         }
     }
 
@@ -166,8 +170,7 @@ final class Balancer {
                                                 * weight(part)
                                                 / layout.loads().cores(to)))
                         .filter(from -> layout.fits(part, from, to))
-                        .filter(from -> layout.zonesAfter(part, from, to)
-                                >= layout.zones(part.placement().replicas()))
+                        .filter(from -> layout.spreadGained(part, from, to) >= 0)
                         .map(from -> new Choice(part, from)))
                 .max(Comparator.comparing((Choice choice) -> layout.computesAlone(choice.part, choice.from))
                         .thenComparingDouble(choice -> layout.load(choice.from)));
@@ -191,6 +194,41 @@ final class Balancer {
                 });
     }
 
+    /** A node that was down has lost its roles to the others. It takes them back one at a time, as each loads a window. */
+    private void moveComputing(Layout layout, List<Part> movable, long nowMs) {
+        int wanted = layout.redundancy().computing();
+        Set<String> free = new HashSet<>(layout.usable());
+        layout.parts().stream()
+                .filter(part -> part.hasRoles() && part.placement().computing().size() > wanted)
+                .forEach(part -> free.remove(part.placement().computing().get(wanted - 1)));
+        double leastGap = GAP_OF_MEAN
+                * layout.usable().stream()
+                        .mapToDouble(layout::computed)
+                        .average()
+                        .orElse(0);
+        Comparator<String> byLoad = Comparator.comparingDouble(layout::computed);
+        for (Part part : movable) {
+            List<String> computing = part.placement().computing();
+            if (computing.size() != wanted || barredUntilMs.containsKey("leader of " + part.name())) {
+                continue;
+            }
+            String from = Collections.max(computing.reversed(), byLoad);
+            part.placement().storing().stream()
+                    .filter(to -> free.contains(to) && layout.loads().busy(to) < Loads.SHORT)
+                    .filter(to -> !barredUntilMs.containsKey(part.name() + " computed on " + to))
+                    .min(byLoad)
+                    .filter(to -> layout.computed(from) - layout.computed(to)
+                            > Math.max(
+                                    leastGap,
+                                    GAP_IN_PARTS * weight(part) / layout.loads().cores(to)))
+                    .ifPresent(to -> {
+                        free.remove(to);
+                        barredUntilMs.put(part.name() + " computed on " + from, nowMs + NO_RETURN_MS);
+                        Roles.handOver(layout, part, from, to, from + " computed more of the load");
+                    });
+        }
+    }
+
     private void moveLeader(Layout layout, List<Part> movable, long nowMs) {
         record Choice(Part part, String to, double gap) {}
         Set<String> usable = new HashSet<>(layout.usable());
@@ -205,7 +243,8 @@ final class Balancer {
         movable.stream()
                 .filter(part ->
                         part.kind() == Part.Kind.PARTITION && !barredUntilMs.containsKey("leader of " + part.name()))
-                .flatMap(part -> part.placement().replicas().stream()
+                .flatMap(part -> part.placement().computing().stream()
+                        .limit(layout.redundancy().computing())
                         .filter(usable::contains)
                         .filter(to -> !layout.computesAlone(part, leaderOf(part))
                                 || layout.loads().busy(to) < layout.loads().busy(leaderOf(part)))

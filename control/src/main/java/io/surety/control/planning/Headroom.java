@@ -68,7 +68,7 @@ final class Headroom {
         double coresEach = costFactor * loads.sum(node -> loads.taskCores(node, task.id())) / partitions.size();
         Map<String, Integer> idle = new HashMap<>();
         partitions.stream()
-                .flatMap(partition -> partition.placement().replicas().stream().skip(1))
+                .flatMap(partition -> partition.placement().computing().stream().skip(1))
                 .forEach(node -> idle.merge(node, 1, Integer::sum));
         // A replica has one worker, and a node is as busy as its busiest.
         return fits(
@@ -89,7 +89,7 @@ final class Headroom {
     private List<String> busyReplicas(ToDoubleFunction<String> busy, double limit) {
         return parts.stream()
                 .filter(part -> part.started() && part.kind() != Part.Kind.CONTROL)
-                .map(part -> part.placement().replicas().stream()
+                .map(part -> part.placement().computing().stream()
                         .filter(node -> busy.applyAsDouble(node) >= limit)
                         .sorted()
                         .toList())

@@ -50,7 +50,6 @@ final class HeapRelief {
         return !layout.receiving(to)
                 && !layout.loads().diskIsLow(to)
                 && layout.fullness(to) + layout.shareOf(part, to) < layout.fullness(from) - LEAST_GAIN
-                && layout.zonesAfter(part, from, to)
-                        >= layout.zones(part.placement().replicas());
+                && layout.spreadGained(part, from, to) >= 0;
     }
 }

@@ -31,8 +31,10 @@ public final class KeyRoom {
         }
         for (Part part : largestFirst) {
             List<String> hosts = new ArrayList<>(part.placement().destination());
+            // A part that has too many replicas drops those first.
             part.placement().destination().stream()
                     .filter(map.draining()::contains)
+                    .skip(Math.max(0, hosts.size() - part.wantedCopies(map.redundancy())))
                     .forEach(_ -> hosts.add(place(part, keyBytes(part, loads), hosts, spareBytes)));
         }
     }

@@ -1,10 +1,12 @@
 package io.surety.control.planning;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Placement;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** One round's placements as they are being changed, with the load that each node will have once all moves are done. */
 final class Layout {
@@ -31,12 +32,14 @@ final class Layout {
     private final Map<String, String> domains = new HashMap<>();
     private final Map<String, String> zoneByNode = new HashMap<>();
     private final Map<String, Double> carried = new HashMap<>();
+    private final Map<String, Double> computed = new HashMap<>();
     private final Map<String, Long> heapCarried = new HashMap<>();
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
     private final List<String> usable;
     private final Set<String> usableDomains = new HashSet<>();
     private final boolean lightened;
+    private final Redundancy redundancy;
 
     Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights, ToLongFunction<Part> heapBytes) {
         ClusterMap map = draft.map();
@@ -45,6 +48,7 @@ final class Layout {
         this.weights = weights;
         this.heapBytes = heapBytes;
         this.lightened = !map.overload().lightened().isEmpty();
+        this.redundancy = map.redundancy();
         this.draining = map.draining();
         this.usable = map.nodes().stream()
                 .map(NodeAddress::id)
@@ -61,6 +65,10 @@ final class Layout {
 
     Loads loads() {
         return loads;
+    }
+
+    Redundancy redundancy() {
+        return redundancy;
     }
 
     List<Part> parts() {
@@ -104,6 +112,11 @@ final class Layout {
         return carried.getOrDefault(node, 0.0) / loads.cores(node);
     }
 
+    /** The same, of the replicas that will compute. */
+    double computed(String node) {
+        return computed.getOrDefault(node, 0.0) / loads.cores(node);
+    }
+
     /** The share of its room for keys that a node's replicas will take. */
     double fullness(String node) {
         return (double) heapCarried.getOrDefault(node, 0L) / loads.mostKeyBytes(node);
@@ -121,9 +134,13 @@ final class Layout {
                         || fullness(to) + shareOf(part, to) <= Math.max(ROOMY, fullness(from) - shareOf(part, from)));
     }
 
-    /** The rate limit: a node fills one new copy at a time. */
+    /** The rate limit: a node fills one new copy at a time, unless copies are missing. */
     boolean receiving(String node) {
-        return copiesArriving.getOrDefault(node, 0) > 0;
+        return arriving(node) > 0;
+    }
+
+    int arriving(String node) {
+        return copiesArriving.getOrDefault(node, 0);
     }
 
     /** Empty for a node that declares none. */
@@ -131,40 +148,48 @@ final class Layout {
         return zoneByNode.getOrDefault(node, "");
     }
 
-    long zones(List<String> nodes) {
-        return nodes.stream().map(domains::get).distinct().count();
+    /** How many fewer pairs of a part's replicas would share a zone, with {@code to} in place of {@code from}. */
+    int spreadGained(Part part, String from, String to) {
+        List<String> others = domainsBeside(part, from);
+        return Collections.frequency(others, domainOf(from)) - Collections.frequency(others, domainOf(to));
     }
 
-    /** How many zones a part would span with {@code to} in place of {@code from}. */
-    long zonesAfter(Part part, String from, String to) {
-        return zones(
-                Stream.concat(part.placement().replicas().stream().filter(node -> !node.equals(from)), Stream.of(to))
-                        .toList());
+    /** Whether some usable node's zone has two fewer of a part's replicas than another zone has. */
+    boolean isBunched(Part part) {
+        List<String> taken = domainsBeside(part, Placement.NOWHERE);
+        int most = taken.stream()
+                .mapToInt(domain -> Collections.frequency(taken, domain))
+                .max()
+                .orElse(0);
+        return most > 1 && usableDomains.stream().anyMatch(domain -> Collections.frequency(taken, domain) < most - 1);
     }
 
-    /** Whether some usable node is in a zone that none of these is in. */
-    boolean hasZoneBeyond(List<String> nodes) {
-        return !nodes.stream().map(domains::get).toList().containsAll(usableDomains);
-    }
-
-    /** The best node to take the place of {@code from}: in a zone of its own, with room, free to start now, and least loaded. */
-    Optional<String> replacementFor(Part part, String from) {
-        List<String> taken = part.placement().replicas().stream()
-                .filter(node -> !node.equals(from))
-                .map(domains::get)
+    private List<String> domainsBeside(Part part, String node) {
+        return part.placement().replicas().stream()
+                .filter(other -> !other.equals(node))
+                .map(this::domainOf)
                 .toList();
+    }
+
+    private String domainOf(String node) {
+        return domains.getOrDefault(node, node);
+    }
+
+    /** The best node to take the place of {@code from}: in the emptiest zone, with room, free to start now, and least loaded. */
+    Optional<String> replacementFor(Part part, String from) {
+        List<String> taken = domainsBeside(part, from);
         return usable.stream()
                 .filter(node -> !part.placement().replicas().contains(node))
-                .min(Comparator.<String, Boolean>comparing(node -> taken.contains(domains.get(node)))
+                .min(Comparator.<String>comparingInt(node -> Collections.frequency(taken, domainOf(node)))
                         .thenComparing(loads::diskIsLow)
                         .thenComparingDouble(node ->
                                 shareOf(part, node) == 0 ? 0 : Math.max(ROOMY, fullness(node) + shareOf(part, node)))
-                        .thenComparing(this::receiving)
+                        .thenComparingInt(this::arriving)
                         .thenComparingDouble(this::load));
     }
 
     void place(Part part, Placement placement) {
-        Part placed = part.with(part.started() ? placement : Placement.on(placement.destination()));
+        Part placed = part.with(part.started() ? placement : placement.refounded());
         count(part, -1);
         count(placed, 1);
         parts.put(part.name(), placed);
@@ -193,6 +218,10 @@ final class Layout {
             carried.merge(node, sign * weight(part), Double::sum);
             heapCarried.merge(node, sign * heapBytes.applyAsLong(part), Long::sum);
         }
+        part.placement().destination().stream()
+                .filter(node -> part.hasRoles() && part.placement().computes(node))
+                .limit(redundancy.computing())
+                .forEach(node -> computed.merge(node, sign * weight(part), Double::sum));
         Placement.Move move = part.placement().move();
         if (move != null && !move.retiring()) {
             copiesArriving.merge(move.to(), sign, Integer::sum);

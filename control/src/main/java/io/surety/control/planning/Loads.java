@@ -1,6 +1,5 @@
 package io.surety.control.planning;
 
-import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Part;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.NodeLoad;
@@ -18,14 +17,28 @@ import org.jspecify.annotations.Nullable;
  * @param nodes those that answered, and that act on a state no older than the survey before
  * @param busyByNode also has the nodes that were too busy to answer in full
  * @param absent those that have been unreachable, or had a disk that hangs, for so long that their copies should be rebuilt
+ * @param away the same, for so long that others should compute in their place
  */
-public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
+public record Loads(
+        SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent, Set<String> away) {
     /** A node that is busier than this is short of CPU. */
     static final double SHORT = 0.8;
 
+    public Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
+        this(nodes, busyByNode, absent, absent);
+    }
+
     /** Whether every one of these nodes has a full, current copy of the part. */
     boolean ready(Part part, List<String> hosts) {
-        return hosts.stream().map(node -> replica(part, node)).allMatch(replica -> replica != null && replica.ready());
+        return readyAmong(part, hosts) == hosts.size();
+    }
+
+    /** How many of them have. */
+    int readyAmong(Part part, List<String> hosts) {
+        return (int) hosts.stream()
+                .map(node -> replica(part, node))
+                .filter(replica -> replica != null && replica.ready())
+                .count();
     }
 
     /** Whether the part's replicas all agree that they alone vote. */
@@ -39,12 +52,12 @@ public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyB
                                 && replica.voters().containsAll(replicas));
     }
 
-    /** Whether two of the part's replicas answer, and neither counts on a node's vote. */
-    boolean doesWithout(Part part, String node) {
+    /** Whether so many of the part's replicas answer, and none counts on a node's vote. */
+    boolean doesWithout(Part part, String node, int fewest) {
         List<NodeLoad.Replica> answering = part.placement().replicas().stream()
                 .flatMap(host -> Stream.ofNullable(replica(part, host)))
                 .toList();
-        return answering.size() >= NodeEdits.FEWEST_COPIES
+        return answering.size() >= fewest
                 && answering.stream().noneMatch(replica -> replica.voters().contains(node));
     }
 

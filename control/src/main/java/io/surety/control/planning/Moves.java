@@ -1,22 +1,25 @@
 package io.surety.control.planning;
 
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Placement;
-import io.surety.mesh.Identity;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Carries moves through, and starts those that must happen. A move has three steps, a survey or more apart: the new node
- * joins and fills, it takes the old one's place, and the old one deletes its copy. The last two each need three good
- * copies without the old one.
+ * joins and fills, it takes the old one's place, and the old one deletes its copy. The last two each need every other
+ * replica whole, unless the move makes up for a copy that is missing.
  */
 final class Moves {
+    /** Each comes from its own source, which is paced, so a node that fills several at once is whole sooner. */
+    private static final int MISSING_COPIES_AT_ONCE = 4;
+
     private Moves() {}
 
     static void advance(Layout layout) {
@@ -27,23 +30,31 @@ final class Moves {
                 step(layout, part, move);
             }
         }
-        // Lost copies get the free nodes first.
-        forResting(layout, Moves::rebuild);
-        forResting(layout, Moves::vacate);
-        forResting(layout, Moves::spreadOverZones);
+        // Lost copies get the free nodes first, and among them those of the parts that are nearest to stopping.
+        resting(layout)
+                .sorted(Comparator.comparingInt(
+                        part -> present(layout, part.placement().replicas()).size() - part.quorum()))
+                .forEach(part -> rebuild(layout, part));
+        resting(layout).forEach(part -> shrink(layout, part));
+        resting(layout).forEach(part -> vacate(layout, part));
+        resting(layout).forEach(part -> spreadOverZones(layout, part));
     }
 
-    private static void forResting(Layout layout, BiConsumer<Layout, Part> step) {
-        layout.parts().stream()
-                .filter(part -> part.placement().move() == null)
-                .forEach(part -> step.accept(layout, part));
+    private static Stream<Part> resting(Layout layout) {
+        return layout.parts().stream().filter(part -> part.placement().move() == null);
     }
 
-    /** A group that has lost two for good keeps its members, since one copy alone must not pass for a majority. */
+    private static List<String> present(Layout layout, List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> !layout.loads().absent().contains(node))
+                .toList();
+    }
+
+    /** A group that has lost its majority for good keeps its members, since the rest must not pass for one. */
     private static void dropRemoved(Layout layout, Part part) {
         List<String> hosts = part.placement().hosts();
         List<String> left = hosts.stream().filter(node -> !layout.removed(node)).toList();
-        if (left.size() < hosts.size() && left.size() >= 2) {
+        if (left.size() < hosts.size() && part.hasCopiesOn(left, part.quorum())) {
             layout.place(part, part.placement().moveTo(left));
         }
     }
@@ -54,11 +65,13 @@ final class Moves {
         Optional<String> lost = placement.destination().stream()
                 .filter(loads.absent()::contains)
                 .findFirst();
-        // A third copy matters more than a drain, which can take that copy on afterwards.
-        boolean rebuilds = loads.absent().contains(move.from());
+
+        boolean replacesLost = loads.absent().contains(move.from());
+        // A missing copy matters more than a drain, which can take that copy on afterwards.
+        boolean rebuilds = replacesLost || move.from().equals(Placement.NOWHERE);
         if (placement.replicas().stream().anyMatch(loads.absent()::contains)
                 && loads.absent().contains(move.extra())
-                && loads.doesWithout(part, move.extra())) {
+                && loads.doesWithout(part, move.extra(), part.fewestCopies(layout.redundancy()))) {
             // A copy retires only once all replicas are whole, which a lost one never will be.
             layout.place(
                     part,
@@ -72,14 +85,16 @@ final class Moves {
                     placement.retire(move.to(), move.from()),
                     "gave up moving " + part.title() + " to " + move.to(),
                     layout.draining(move.to()) ? "it is draining" : layout.whyAbsent(move.to()));
-        } else if (lost.isPresent() && loads.answered(move.extra())) {
+        } else if (lost.isPresent() && !replacesLost && loads.answered(move.extra())) {
             // The copy that was to go, or the one that is filling, is needed in place of the lost one.
             layout.startMove(part, lost.get(), move.extra(), "lost " + lost.get());
-        } else if (!loads.ready(part, placement.destination())) {
-            return;
         } else if (!move.retiring()) {
-            layout.place(part, placement.retire(move.from(), move.to()));
-        } else if (loads.settled(part)) {
+            List<String> destination = placement.destination();
+            if (loads.ready(part, rebuilds ? List.of(move.to()) : destination)
+                    && loads.readyAmong(part, destination) >= Math.min(destination.size(), part.quorum() + 1)) {
+                layout.place(part, placement.retire(move.from(), move.to()));
+            }
+        } else if (loads.ready(part, placement.replicas()) && loads.settled(part)) {
             layout.place(
                     part,
                     placement.moveTo(placement.replicas()),
@@ -88,24 +103,73 @@ final class Moves {
         }
     }
 
+    /** A part that has lost two gets one back, and then waits its turn for the other. */
     private static void rebuild(Layout layout, Part part) {
-        List<String> replicas = part.placement().replicas();
-        if (replicas.size() < Identity.REPLICAS) {
-            // A third copy matters more than the rate limit, or than a drain.
-            layout.replacementFor(part, "")
+        Placement placement = part.placement();
+        List<String> replicas = placement.replicas();
+        if (replicas.stream().filter(layout.loads()::answered).count() < part.quorum()) {
+            return;
+        }
+        Optional<String> lost = replicas.stream()
+                .filter(layout.loads().absent()::contains)
+                .max(Comparator.comparingDouble(layout::load));
+        if (lost.isPresent()) {
+            layout.replacementFor(part, lost.get())
+                    .filter(to -> layout.arriving(to) < MISSING_COPIES_AT_ONCE)
+                    .ifPresent(to -> layout.startMove(part, lost.get(), to, "lost " + lost.get()));
+        } else if (replicas.size() < part.wantedCopies(layout.redundancy())) {
+            layout.replacementFor(part, Placement.NOWHERE)
                     .or(() -> layout.loads().nodes().keySet().stream()
                             .filter(node -> layout.draining(node) && !replicas.contains(node))
                             .findFirst())
-                    .filter(_ -> replicas.stream().allMatch(layout.loads()::answered))
-                    .ifPresent(to -> layout.place(
-                            part,
-                            part.placement()
-                                    .moveTo(Stream.concat(replicas.stream(), Stream.of(to))
-                                            .toList()),
-                            "added a replica of " + part.title() + " on " + to,
-                            "it had fewer than 3"));
-        } else {
-            replace(layout, part, layout.loads().absent()::contains, node -> "lost " + node);
+                    .ifPresent(to -> add(layout, part, to));
+        }
+    }
+
+    private static void add(Layout layout, Part part, String to) {
+        Placement placement = part.placement();
+        Redundancy redundancy = layout.redundancy();
+        Placement filling = placement
+                .startMove(Placement.NOWHERE, to)
+                .withRole(to, !part.hasRoles() || placement.computing().size() < redundancy.computing());
+        // Where neither of two copies could be given up, the third serves before it has filled, whatever the rate
+        // limit.
+        boolean urgent = placement.replicas().size() == 2 && part.fewestCopies(redundancy) == 2;
+        if (urgent || layout.arriving(to) < MISSING_COPIES_AT_ONCE) {
+            layout.place(
+                    part,
+                    urgent ? filling.retire(Placement.NOWHERE, to) : filling,
+                    "added a replica of " + part.title() + " on " + to,
+                    "it had fewer than " + part.wantedCopies(redundancy));
+        }
+    }
+
+    /** Lets go of a replica that is not whole, or else of one that shares a zone, or else of one that only stores. */
+    private static void shrink(Layout layout, Part part) {
+        Placement placement = part.placement();
+        int wanted = part.wantedCopies(layout.redundancy());
+        if (placement.replicas().size() <= wanted) {
+            return;
+        }
+        Loads loads = layout.loads();
+        String from = Collections.max(
+                placement.replicas(),
+                Comparator.comparing((String node) -> !loads.ready(part, List.of(node)))
+                        .thenComparing(layout::draining)
+                        .thenComparingInt(node -> layout.spreadGained(part, node, Placement.NOWHERE))
+                        .thenComparing(placement.storing()::contains)
+                        .thenComparingDouble(layout::load));
+        Placement smaller = placement.retire(from, Placement.NOWHERE);
+        List<String> staying = present(layout, smaller.replicas());
+        if (!part.started()
+                || (loads.ready(part, staying)
+                        && staying.size()
+                                >= Redundancy.majorityOf(smaller.replicas().size()))) {
+            layout.place(
+                    part,
+                    smaller,
+                    "began to drop the replica of " + part.title() + " on " + from,
+                    "it had more than " + wanted);
         }
     }
 
@@ -114,14 +178,12 @@ final class Moves {
     }
 
     private static void spreadOverZones(Layout layout, Part part) {
-        List<String> replicas = part.placement().replicas();
-        long zones = layout.zones(replicas);
-        if (zones < replicas.size() && layout.hasZoneBeyond(replicas)) {
+        if (layout.isBunched(part)) {
             replace(
                     layout,
                     part,
                     from -> layout.replacementFor(part, from)
-                            .filter(to -> layout.zonesAfter(part, from, to) > zones)
+                            .filter(to -> layout.spreadGained(part, from, to) > 0)
                             .isPresent(),
                     _ -> "two of its replicas shared a zone");
         }

@@ -13,6 +13,7 @@ public final class Steward {
         balancer.observe(Part.allOf(draft.map()), loads, nowMs);
         Layout layout = new Layout(draft, loads, balancer::weight, balancer::heapBytes);
         Moves.advance(layout);
+        Roles.assign(layout);
         // During a split the same readings are worked on twice, so the loads say little about what will last.
         if (draft.map().streams().stream().noneMatch(StreamEntry::splitting)) {
             balancer.balance(layout, !draft.unreachable().stream().allMatch(loads.absent()::contains), nowMs);

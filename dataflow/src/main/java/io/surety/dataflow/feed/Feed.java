@@ -161,8 +161,8 @@ public final class Feed {
     }
 
     /**
-     * Says whether the owner may take a snapshot that was made at a later slide, once the slides up to that one are on two
-     * disks without its log. False if no peer supplies them for some seconds.
+     * Says whether the owner may take a snapshot that was made at a later slide, once the slides up to that one are on a
+     * majority of disks without its log. False if no peer supplies them for some seconds.
      */
     public CompletableFuture<Boolean> maySkipTo(long slide, String sender, List<String> replicas) {
         offeredThrough = slide;
@@ -265,7 +265,8 @@ public final class Feed {
         }
         // Counts go on from the mark even on an empty or old disk. Were it to follow them, the real disks could not.
         boolean adrift = id.kind() == FeedId.Kind.COUNTS && !reaches(mark);
-        return onceForced(new Holding(id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null));
+        return onceForced(new Holding(
+                id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null, log().diskBytes()));
     }
 
     boolean isDeleted() {

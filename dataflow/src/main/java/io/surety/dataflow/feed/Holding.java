@@ -6,4 +6,4 @@ package io.surety.dataflow.feed;
  * @param durableThrough everything from the safe mark to this slide is forced to its disk
  * @param whole whether it also has all the history that is still needed
  */
-public record Holding(FeedId feed, long durableThrough, boolean whole) {}
+public record Holding(FeedId feed, long durableThrough, boolean whole, long diskBytes) {}

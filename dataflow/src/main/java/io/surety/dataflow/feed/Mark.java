@@ -4,7 +4,7 @@ package io.surety.dataflow.feed;
  * What the controller has committed about a family of feeds. Both only grow.
  *
  * @param floor nothing needs the slides up to this one
- * @param safe slides up to this one are on two disks, and are copied from a peer; later ones can still be computed
+ * @param safe slides up to this one are on more disks than may be lost, and are copied from a peer; later ones can still be computed
  */
 public record Mark(long floor, long safe) {
     public Mark advance(long newFloor, long newSafe) {

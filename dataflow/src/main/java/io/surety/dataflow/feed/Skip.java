@@ -1,5 +1,6 @@
 package io.surety.dataflow.feed;
 
+import io.surety.api.Redundancy;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
@@ -8,12 +9,13 @@ import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The slides of a feed that a replica is about to skip by taking a snapshot. From then on it will count towards commits
- * as if it had them, so they must first be forced here, or on both other replicas. Used on the feed's loop.
+ * as if it had them, so they must first be forced here, or on a majority of the replicas without it. Used on the feed's loop.
  */
 final class Skip {
     /**
@@ -50,6 +52,7 @@ final class Skip {
     private final Feed feed;
     private final Loop loop;
     private final List<String> peers;
+    private final int voters;
     private final long through;
     private final CompletableFuture<Boolean> safe = new CompletableFuture<>();
 
@@ -79,6 +82,7 @@ final class Skip {
                 .filter(node -> !node.equals(links.self()))
                 .distinct()
                 .toList();
+        this.voters = replicas.size();
         this.position = after;
         this.through = through;
         this.advancedAtMs = nowMs();
@@ -105,7 +109,7 @@ final class Skip {
     }
 
     private void answered(List<Stock> stocks) {
-        if (stocks.stream().filter(stock -> stock.forcedThrough >= through).count() >= 2) {
+        if (stocks.stream().filter(stock -> stock.forcedThrough >= through).count() >= Redundancy.majorityOf(voters)) {
             advanceTo(through);
             return;
         }
@@ -122,13 +126,15 @@ final class Skip {
 
     /**
      * A restarted control group knows no floor until it commits, so the sender's hole may be slides that were dropped, or
-     * damage that only the third replica's log can mend. If the third can follow the sender, the two will commit and tell.
-     * If it is gone for good or needs the snapshot too, nobody has more to add, and waiting would stop the group for ever.
+     * damage that only another replica's log can mend. If enough others can follow the sender, they will commit and tell.
+     * If they are gone for good or need the snapshot too, waiting would stop the group for ever.
      */
     private boolean mayLearnFloor(List<Stock> stocks) {
-        return peers.size() > 1
-                && peers.stream().noneMatch(node -> directory.isGivenUp(feed.id(), node))
-                && stocks.stream().skip(1).noneMatch(stock -> Boolean.TRUE.equals(stock.skipping));
+        long unable = IntStream.range(0, peers.size())
+                .filter(peer -> directory.isGivenUp(feed.id(), peers.get(peer))
+                        || (peer > 0 && Boolean.TRUE.equals(stocks.get(peer).skipping)))
+                .count();
+        return peers.size() > 1 && unable <= Math.max(0, voters - 1 - Redundancy.majorityOf(voters));
     }
 
     /** Moves on, and keeps a copy under way. Returns whether there is more to do. */

@@ -13,7 +13,7 @@ public final class DiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
     private static final long RESERVE_BYTES = 256L << 20;
     /** Logs come and go, so a disk that was low must have clearly more before the lead comes back to it. */
-    private static final long RECOVERED_BYTES = RESERVE_BYTES + RESERVE_BYTES / 4;
+    public static final long RECOVERED_BYTES = RESERVE_BYTES + RESERVE_BYTES / 4;
 
     private static final long TICK_MS = 500;
     /** Counted in ticks, so that a pause of the process is not taken for one of the disk. */

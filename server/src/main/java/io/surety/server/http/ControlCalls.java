@@ -2,6 +2,7 @@ package io.surety.server.http;
 
 import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
+import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -48,8 +50,34 @@ record ControlCalls(Gateway gateway) {
                         node.path("zone").stringValue("")))
                 .toList();
         return answer(
-                gateway.form(nodes, singleMachine.booleanValue(false)),
+                gateway.form(
+                        nodes,
+                        singleMachine.booleanValue(false),
+                        redundancyIn(body, Redundancy.usualFor(nodes.size()))),
                 Map.of("formed", nodes.stream().map(NodeAddress::id).toList()));
+    }
+
+    CompletableFuture<Reply> survive(Request request) {
+        JsonNode body = json(request);
+        if (!body.has("survive")) {
+            throw Parameters.bad("the body must be {\"survive\": 1 or 2}");
+        }
+        Redundancy wanted = redundancyIn(body, Redundancy.ONE);
+        return change(request, ticket -> gateway.survive(wanted, ticket), wanted);
+    }
+
+    private static Redundancy redundancyIn(JsonNode body, Redundancy usual) {
+        return usual.unless(count(body, "survive"), count(body, "computing"));
+    }
+
+    private static @Nullable Integer count(JsonNode body, String name) {
+        if (!body.has(name)) {
+            return null;
+        }
+        if (!body.path(name).isInt()) {
+            throw Parameters.bad("'" + name + "' must be a small whole number");
+        }
+        return body.path(name).intValue();
     }
 
     CompletableFuture<Reply> removeNode(Request request) {

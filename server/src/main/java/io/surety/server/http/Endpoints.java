@@ -99,6 +99,7 @@ public final class Endpoints {
                 endpoint(GET, "/v1/refused", refused::list, "after"),
                 endpoint(DELETE, "/v1/refused", refused::delete, "through"),
                 endpoint(POST, "/v1/cluster", control::form),
+                endpoint(POST, "/v1/survive", control::survive),
                 endpoint(POST, "/v1/backup/NAME", new BackupCall(gateway, compiler)::post),
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),

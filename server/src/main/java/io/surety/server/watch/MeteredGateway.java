@@ -13,6 +13,7 @@ import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.RecordReport;
+import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
 import io.surety.api.ResultQuery;
 import io.surety.api.StreamsView;
@@ -109,8 +110,8 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
-        return node.form(nodes, singleMachine);
+    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine, Redundancy redundancy) {
+        return node.form(nodes, singleMachine, redundancy);
     }
 
     @Override
@@ -121,6 +122,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Ticket> ticket() {
         return node.ticket();
+    }
+
+    @Override
+    public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
+        return node.survive(redundancy, ticket);
     }
 
     @Override

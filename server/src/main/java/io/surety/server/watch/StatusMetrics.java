@@ -37,6 +37,9 @@ public final class StatusMetrics {
         gauge("controller", "1 if this node is the controller")
                 .set(status.node().id().equals(status.controller()) ? 1 : 0);
         gauge("disk_free_bytes", "Free space under this node's data directory").set((double) status.diskFreeBytes());
+        gauge("survive", "How many nodes the cluster is set to survive the loss of")
+                .set(status.survive());
+        gauge("can_lose", "How many nodes it could lose just now").set(status.canLose());
         gauge("missing_replicas", "Nodes that lack copies, plus 1 if there are too few nodes")
                 .set(status.missingReplicas().size());
         status.nodes()

@@ -1,0 +1,69 @@
+package io.surety.api;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many machines a cluster may lose at once. Every number of copies follows from it.
+ *
+ * @param computing how many of a group's voters run operators, while the rest only store. Two, where one loss is to be
+ *     survived, spare a third of the operators' CPU and heap. That is off by default, since a fault then leaves results to
+ *     one replica with no hedge: choose it where CPU matters more than the worst delay (journal/storing-replicas.md).
+ */
+public record Redundancy(int survive, int computing) {
+    /** A value range has no votes to win, so three owners outlast two losses. */
+    public static final int OWNERS = 3;
+
+    private static final int USUAL_COMPUTING = 3;
+    private static final int NODES_FOR_TWO_BY_DEFAULT = 7;
+
+    public static final Redundancy ONE = new Redundancy(1, USUAL_COMPUTING);
+    public static final Redundancy TWO = new Redundancy(2, USUAL_COMPUTING);
+
+    public Redundancy {
+        if (survive != 1 && survive != 2) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "survive must be 1 or 2, not " + survive);
+        }
+        if (computing <= survive || computing > USUAL_COMPUTING) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "computing must be 3, or 2 where survive is 1, not " + computing);
+        }
+    }
+
+    public static Redundancy usualFor(int nodes) {
+        return nodes >= NODES_FOR_TWO_BY_DEFAULT ? TWO : ONE;
+    }
+
+    /** What a user has asked for, with this in place of what was left out. */
+    public Redundancy unless(@Nullable Integer askedSurvive, @Nullable Integer askedComputing) {
+        return new Redundancy(
+                Objects.requireNonNullElse(askedSurvive, survive),
+                Objects.requireNonNullElse(askedComputing, computing));
+    }
+
+    /** One copy alone never passes for a majority, however few are left. */
+    public static int majorityOf(int members) {
+        return Math.max(2, members / 2 + 1);
+    }
+
+    /** Of each consensus group, and so the fewest nodes that a cluster may have. */
+    public int voters() {
+        return 2 * survive + 1;
+    }
+
+    /** The disks that a slide must be on before what it was made from may go. */
+    public int safeCopies() {
+        return survive + 1;
+    }
+
+    public void requireNodes(int nodes) {
+        if (nodes < voters()) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    "a cluster needs at least " + voters() + " nodes to survive the loss of " + survive + ", not "
+                            + nodes);
+        }
+    }
+}

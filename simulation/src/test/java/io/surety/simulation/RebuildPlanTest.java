@@ -1,0 +1,87 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.CatalogEdits;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Part;
+import io.surety.control.planning.Loads;
+import io.surety.control.planning.Shortfall;
+import io.surety.control.planning.Steward;
+import io.surety.dataflow.load.DiskWatch;
+import io.surety.dataflow.load.NodeLoad;
+import io.surety.mesh.Identity;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Where copies go, on made-up surveys of twelve nodes. */
+class RebuildPlanTest {
+    private static final Set<String> LOST = Set.of("n5", "n6");
+
+    @Test
+    void partsThatHaveLostTwoCopiesGoFirstAndAllNodesShareTheWork() {
+        Draft draft = draftOf("abcdefghijkl", 120);
+
+        survey(draft, LOST);
+
+        List<Part> moving = Part.allOf(draft.map()).stream()
+                .filter(part -> part.placement().move() != null)
+                .toList();
+        assertThat(Part.allOf(draft.map()))
+                .filteredOn(part -> !moving.contains(part))
+                .anyMatch(part -> !Collections.disjoint(part.placement().replicas(), LOST));
+        assertThat(moving)
+                .hasSize(40)
+                .filteredOn(part -> part.placement().replicas().containsAll(LOST))
+                .hasSizeGreaterThan(35);
+        assertThat(moving.stream().map(part -> part.placement().move().to()).distinct())
+                .hasSize(10);
+    }
+
+    @Test
+    void noZoneOfThreeIsGivenThreeOfFiveReplicas() {
+        String zones = "aaaaaaabbbcc";
+        Draft draft = draftOf(zones, 24);
+
+        survey(draft, LOST);
+
+        assertThat(Part.allOf(draft.map()))
+                .filteredOn(part -> part.kind() == Part.Kind.PARTITION)
+                .allSatisfy(part -> {
+                    List<Character> taken = part.placement().destination().stream()
+                            .map(node -> zones.charAt(Integer.parseInt(node.substring(1))))
+                            .toList();
+                    assertThat(taken).hasSize(5).allMatch(zone -> Collections.frequency(taken, zone) <= 2);
+                });
+    }
+
+    /** Has a node in each letter's zone. */
+    private static Draft draftOf(String zones, int partitions) {
+        List<NodeAddress> nodes = IntStream.range(0, zones.length())
+                .mapToObj(node ->
+                        new NodeAddress("n" + node, "", "", "host" + node + ":7402", zones.substring(node, node + 1)))
+                .toList();
+        Draft draft = new Draft(ControlState.founding(Identity.founding(1, false, nodes)), 1_800_000_000_000L);
+        CatalogEdits.apply(draft, LiveCluster.manifest("partitions: " + partitions, "t priority: 0"));
+        return draft;
+    }
+
+    private static void survey(Draft draft, Set<String> lost) {
+        SortedMap<String, NodeLoad> nodes = new TreeMap<>();
+        draft.map()
+                .nodes()
+                .forEach(node -> nodes.put(
+                        node.id(),
+                        new NodeLoad(0, 2, 0, 1 << 30, DiskWatch.State.WELL, new TreeMap<>(), new TreeMap<>())));
+        nodes.keySet().removeAll(lost);
+        new Steward().plan(draft, new Loads(nodes, Map.of(), lost), new Shortfall(List.of(), List.of(), List.of()), 0);
+    }
+}
