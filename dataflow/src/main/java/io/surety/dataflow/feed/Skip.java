@@ -1,6 +1,5 @@
 package io.surety.dataflow.feed;
 
-import io.surety.api.Redundancy;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
@@ -53,6 +52,7 @@ final class Skip {
     private final Loop loop;
     private final List<String> peers;
     private final int voters;
+    private final int majority;
     private final long through;
     private final CompletableFuture<Boolean> safe = new CompletableFuture<>();
 
@@ -83,6 +83,7 @@ final class Skip {
                 .distinct()
                 .toList();
         this.voters = replicas.size();
+        this.majority = Math.max(2, voters / 2 + 1);
         this.position = after;
         this.through = through;
         this.advancedAtMs = nowMs();
@@ -109,7 +110,7 @@ final class Skip {
     }
 
     private void answered(List<Stock> stocks) {
-        if (stocks.stream().filter(stock -> stock.forcedThrough >= through).count() >= Redundancy.majorityOf(voters)) {
+        if (stocks.stream().filter(stock -> stock.forcedThrough >= through).count() >= majority) {
             advanceTo(through);
             return;
         }
@@ -134,7 +135,7 @@ final class Skip {
                 .filter(peer -> directory.isGivenUp(feed.id(), peers.get(peer))
                         || (peer > 0 && Boolean.TRUE.equals(stocks.get(peer).skipping)))
                 .count();
-        return peers.size() > 1 && unable <= Math.max(0, voters - 1 - Redundancy.majorityOf(voters));
+        return peers.size() > 1 && unable <= Math.max(0, voters - 1 - majority);
     }
 
     /** Moves on, and keeps a copy under way. Returns whether there is more to do. */
