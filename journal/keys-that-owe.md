@@ -100,3 +100,12 @@ Keeping a day of accounts always would take 21 MB a partition. Now the leader lo
 
 Alone, the pass took 0.45 ms for 66,000 keys, or 7 ns each. The leader's decision took 0.4 ms more for a steady fleet, and 1 ms with 5% skipping.
 A bitmap of the steady keys that reported in the last second would let the pass touch only those that changed. It is not built.
+
+## Two losses that the old check found
+
+The simulation's check was rewritten with the rule, and so shared its blind spots. Once the release's check by counts was put back, it failed three of the first 400 seeds.
+
+- **A fleet that has just come on.** The count was measured by the least of the first ten seconds. After `1, 1, 44, 42, ...` that is 1, so for 90 s no count was short, and a gap of a few seconds makes no key owe.
+  Asking only for half of the least, without the margin, mended one seed. What mended all three is the release's own idea: go by the median, and take only falls for noise. A partition applies that to its own count.
+  With five seconds to go by, it held a fleet that sends in bursts of nine, so it needs ten. The table above is from before this.
+- **A leader after a long outage** (seed 217). The hold had long expired, so it closed 13 empty seconds at once, just as their backlog began to arrive. A leader that finds an empty second overdue by more than the lateness now gives senders that long.

@@ -144,10 +144,13 @@ final class Warden {
             fromMs = Math.max(fromMs, shortUntilMs);
         }
         // Senders could not get through while there was no leader, whatever the rest of the stream has.
-        if (backlog().isAwaitedIn(slide) || (outcome.mayLack() && outcome.own().readings() == 0)) {
+        long latenessMs = machine.timetable().latenessMs(slide);
+        boolean longUnled = ledSinceMs > machine.timetable().dueAtMs(slide) + latenessMs;
+        if (backlog().isAwaitedIn(slide)
+                || ((outcome.mayLack() || longUnled) && outcome.own().readings() == 0)) {
             fromMs = Math.max(fromMs, ledSinceMs);
         }
-        return fromMs + machine.timetable().latenessMs(slide);
+        return fromMs + latenessMs;
     }
 
     private long lastGainMs(long slide, Roll own, Roll all, double below) {

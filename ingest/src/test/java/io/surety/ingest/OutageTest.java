@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -117,9 +116,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a young stream is measured by ten seconds, with six times the margin",
-            withExceptions = AssertionError.class)
     void soDoThoseInItsFirstMinute() {
         assertSavesTwoThinSecondsAfter(38);
     }

@@ -33,19 +33,27 @@ public final class HoldRule {
 
     /** Whether a partition holds a second whatever the others have, as it must when it alone was out of reach. */
     public static boolean isShortAlone(Roll own, Debts.Second second, double below) {
-        return own.fleet().keys() >= FLEET
-                && own.before().mean() >= READINGS_TO_TELL
-                && isShort(own, second, Math.min(below, 0.5), false);
+        return hasFallen(own, below)
+                || (own.fleet().keys() >= FLEET
+                        && own.before().mean() >= READINGS_TO_TELL
+                        && isShort(own, second, Math.min(below, 0.5), false));
     }
 
     /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */
     public static boolean mayLack(Roll own, Debts.Second second, double below) {
-        return own.keys().owing() > 0 || own.before().isUnderMeasure(own.readings()) || isSilent(own, second, below);
+        return own.keys().owing() > 0
+                || hasFallen(own, below)
+                || own.before().isUnderMeasure(own.readings())
+                || isSilent(own, second, below);
     }
 
     /** Whether a second has about all that is usual, and so need not wait for the backlog of others. */
     public static boolean looksWhole(Roll own, double below) {
         return own.readings() >= below * own.before().mean();
+    }
+
+    private static boolean hasFallen(Roll own, double below) {
+        return own.hasRoom() && own.fleet().repeats() >= FLEET && own.before().isSuddenFall(own.readings(), below);
     }
 
     private static boolean lacksKeys(Roll roll, double below) {

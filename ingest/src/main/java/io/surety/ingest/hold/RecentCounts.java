@@ -114,6 +114,24 @@ public final class RecentCounts {
         return isFarUnder(count, share, exactFrom, measure);
     }
 
+    /**
+     * Whether a count is under a share of the last minute's median, by far more than that minute's falls explain. Rises
+     * are left out, so a fleet that has just come on does not pass for a noisy one.
+     */
+    boolean isSuddenFall(long count, double share) {
+        long[] minute = Arrays.copyOfRange(counts, Math.max(0, counts.length - 60), counts.length);
+        if (minute.length < FEWEST_SECONDS) {
+            return false;
+        }
+        double squares = 0;
+        for (int index = 1; index < minute.length; index++) {
+            squares += Math.pow((double) Math.max(0, minute[index - 1] - minute[index]), 2);
+        }
+        Arrays.sort(minute);
+        double median = (double) minute[minute.length / 2];
+        return count < share * median - Math.max(3 * Math.sqrt(median), 8 * Math.sqrt(squares / minute.length));
+    }
+
     /** Whether a count is under any that {@link #isFarUnder} starts from. */
     boolean isUnderMeasure(long count) {
         return Stream.of(measureFrom(0), withoutLost().measureFrom(0))
