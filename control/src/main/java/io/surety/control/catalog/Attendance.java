@@ -1,9 +1,9 @@
 package io.surety.control.catalog;
 
 import java.util.Collection;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * @param downSince by node, the cluster time since which every survey has found it unreachable, or its disk hung
  * @param cold those that have joined, and have yet to compile their code and load their windows
  */
-public record Attendance(SortedMap<String, Long> downSince, SortedSet<String> cold) {
+public record Attendance(SortedMap<String, Long> downSince, NavigableSet<String> cold) {
     static final Attendance FULL = new Attendance(new TreeMap<>(), new TreeSet<>());
 
     /** The nodes that were down already before a time. */
@@ -31,13 +31,13 @@ public record Attendance(SortedMap<String, Long> downSince, SortedSet<String> co
     }
 
     Attendance withCold(String node) {
-        SortedSet<String> more = new TreeSet<>(cold);
+        NavigableSet<String> more = new TreeSet<>(cold);
         more.add(node);
         return new Attendance(downSince, more);
     }
 
     public Attendance withoutCold(Collection<String> nodes) {
-        SortedSet<String> rest = new TreeSet<>(cold);
+        NavigableSet<String> rest = new TreeSet<>(cold);
         nodes.forEach(rest::remove);
         return new Attendance(downSince, rest);
     }
