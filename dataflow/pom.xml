@@ -9,9 +9,13 @@
   </parent>
 
   <artifactId>surety-dataflow</artifactId>
-  <description>Workers and their priorities; feeds and their repair</description>
+  <description>Workers and their priorities; feeds and their repair; the host that runs every operator</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-operators</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.surety</groupId>
       <artifactId>surety-mesh</artifactId>

@@ -52,7 +52,7 @@ class ArchitectureTest {
             entry("operators", "protocol platform kernels storage query"),
             entry("api", "protocol platform storage consensus query"),
             entry("mesh", "protocol platform storage consensus query api"),
-            entry("dataflow", "protocol platform storage consensus mesh"),
+            entry("dataflow", "protocol platform storage consensus query operators mesh"),
             entry("control", "protocol platform storage consensus ingest query operators api mesh dataflow"),
             entry("backup", "protocol platform storage consensus ingest query api mesh dataflow control"),
             entry(

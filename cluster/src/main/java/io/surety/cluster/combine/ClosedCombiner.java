@@ -1,8 +1,8 @@
 package io.surety.cluster.combine;
 
-import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.host.Milestone;
 import io.surety.mesh.Nudge;
 import io.surety.mesh.Waiters;
 import io.surety.operators.counts.SlideCounts;
@@ -127,7 +127,7 @@ final class ClosedCombiner {
             if (merged.size() > KEPT_SPANS) {
                 merged.removeLast();
             }
-            Milestone.COMBINED.passed(services, scope.keys().from(), through);
+            Milestone.COMBINED.passed(services.links(), scope.keys().from(), through);
             demanded = false;
             cursors.remove(after);
             after = merged.getFirst().through();

@@ -1,9 +1,9 @@
 package io.surety.cluster.partition;
 
-import io.surety.cluster.services.Guards;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.host.Guards;
 import io.surety.ingest.Partition;
 import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;

@@ -2,7 +2,6 @@ package io.surety.cluster.partition;
 
 import io.surety.backup.Cut;
 import io.surety.cluster.services.Hosted;
-import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.services.RefusalCalls;
@@ -12,9 +11,10 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
-import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.host.FeedPart;
+import io.surety.dataflow.host.Milestone;
 import io.surety.dataflow.load.BatchQueue;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.PartLoop;
@@ -30,11 +30,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +54,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final HeadStart headStart;
     private final Handover handover;
     private final Arrival arrival;
-    private final Map<Long, RowProducer> producers = new TreeMap<>();
+    private final PartitionOperators operators;
     private volatile Weight weight = Weight.NONE;
     private boolean computes;
     private boolean hasCaughtUp;
@@ -95,6 +91,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 this,
                 machine -> links.consensus().open(group, machine, loop));
         this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
+        this.operators = new PartitionOperators(services, loop, new LocalPartition(partition, stream.originOf(entry)));
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);
@@ -170,14 +167,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         computes = entry.placement().computes(services.links().self());
         handover.update(entry);
         arrival.update(entry);
-        Set<Long> unwanted = new TreeSet<>(producers.keySet());
-        for (TaskEntry task : state.map().tasksOf(stream.id())) {
-            if (task.plan().keyed() != null && !task.definition().awaitsUpgrade() && !unwanted.remove(task.id())) {
-                producers.put(task.id(), new RowProducer(services, loop, partition, stream, entry, task));
-            }
-        }
-        unwanted.forEach(task -> Objects.requireNonNull(producers.remove(task)).delete());
-        producers.values().forEach(producer -> producer.update(entry, state.map()));
+        operators.update(state.map(), stream.id(), entry);
     }
 
     public CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
@@ -202,11 +192,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     public CompletableFuture<PartitionCalls.RowsReached> rowsReached(PartitionCalls.RowsRequest request) {
-        return producerOf(request.taskId()).reached(request.after(), request.limit());
+        return operators.task(request.taskId()).reached(request.after(), request.limit());
     }
 
     public CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
-        return producerOf(request.taskId()).follow(request.after(), request.limit());
+        return operators.task(request.taskId()).follow(request.after(), request.limit());
     }
 
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
@@ -224,14 +214,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return CompletableFuture.completedFuture(Traffic.of(partition.blocks(), partition.closedThrough()));
     }
 
-    private RowProducer producerOf(long taskId) {
-        RowProducer producer = producers.get(taskId);
-        if (producer == null) {
-            throw SuretyException.unavailable("task " + taskId + " is not known here");
-        }
-        return producer;
-    }
-
     private CountsEntry countsEntry(long id) {
         return context.stream().counts().stream()
                 .filter(entry -> entry.id() == id)
@@ -242,13 +224,13 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     @Override
     public void slidesClosed() {
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
-        Milestone.CLOSED.passed(services, blocks.id(), partition.closedThrough());
+        Milestone.CLOSED.passed(services.links(), blocks.id(), partition.closedThrough());
         blocks.grown();
         if (computes) {
             headStart.plan();
         }
         handover.wake();
-        producers.values().forEach(RowProducer::wake);
+        operators.parts().forEach(FeedPart::wake);
         weigh();
     }
 
@@ -277,7 +259,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     @Override
     public void restored() {
         blocks.repair();
-        producers.values().forEach(RowProducer::restart);
+        operators.parts().forEach(FeedPart::restart);
         slidesClosed();
     }
 
@@ -298,23 +280,22 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
 
     @Override
     public long keepAfter() {
-        long wanted = producers.values().stream()
-                .mapToLong(RowProducer::blocksKeptAfter)
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long wanted =
+                operators.parts().mapToLong(FeedPart::blocksKeptAfter).min().orElse(Long.MAX_VALUE);
         // Older blocks are of no use, since their key ids may have been given to other keys.
         return Math.max(wanted, partition.floor());
     }
 
     @Override
     public void repaired() {
-        producers.values().forEach(RowProducer::wake);
+        operators.parts().forEach(FeedPart::wake);
     }
 
     @Override
     public List<String> shortages() {
-        return producers.values().stream()
-                .map(RowProducer::shortage)
+        return operators
+                .parts()
+                .map(FeedPart::shortage)
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -332,7 +313,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                                 loss(),
                                 blocks.waitingFor(),
                                 partition.waitingFor()),
-                        producers.values().stream().map(RowProducer::waitingFor))
+                        operators.waitingFor())
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -352,7 +333,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         long newest = partition.closedThrough();
         long bytes = blocks.log().valueBytes(newest - WEIGHED_SLIDES, newest) / WEIGHED_SLIDES;
         weight = new Weight(
-                bytes + bytes * producers.size() / 2,
+                bytes + bytes * operators.parts().count() / 2,
                 blocks.log().diskBytes() / Math.max(1, bytes),
                 Math.max(context.keyBytes(), partition.openBytes()),
                 context.keyBytes());
@@ -381,8 +362,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         handover.stop();
         partition.stop();
         context.close();
-        producers.values().forEach(RowProducer::delete);
-        producers.clear();
+        operators.delete();
         spills.close();
         blocks.delete();
     }

@@ -11,6 +11,7 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
+import io.surety.dataflow.host.OperatorHost;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Weight;
 import io.surety.dataflow.load.Work;
@@ -43,9 +44,9 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final boolean mayBegin;
 
     private final Feed ring;
-    private final CountsCollector collector;
+    private final RingPart collector;
     private final OpenCounts open;
-    private final Map<RangeCalls.Window, WindowReplica> windows = new LinkedHashMap<>();
+    private final Map<RangeCalls.Window, WindowPart> windows = new LinkedHashMap<>();
     private long floor;
     private volatile Weight weight = Weight.NONE;
 
@@ -63,7 +64,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.mayBegin = made == null || services.control().predates(made);
         this.ring =
                 services.feeds().open(FeedId.counts(counts.id(), range), countsLoop, cpu.over(shared.upkeep()), this);
-        this.collector = new CountsCollector(services, countsLoop, stream, counts, ring, this::ringGrew);
+        this.collector = new RingPart(services, countsLoop, stream, counts, ring, this::ringGrew);
         this.open = new OpenCounts(services, countsLoop, stream, counts, range);
     }
 
@@ -101,12 +102,13 @@ public final class RangeHost implements Hosted, Feed.Owner {
                     .forEach((ranks, users) -> {
                         RangeCalls.Window id = new RangeCalls.Window(ring.id(), window.seconds(), ranks);
                         unwanted.remove(id);
-                        windows.computeIfAbsent(id, this::newWindow).update(users, decidedThrough(state, users));
+                        windows.computeIfAbsent(id, this::newWindow).update(users, floor, decidedThrough(state, users));
                     });
         }
-        unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).stop());
-        weight = Weight.ofRange(
-                windows.values().stream().mapToLong(WindowReplica::wantedBytes).sum());
+        unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).host().delete());
+        weight = Weight.ofRange(windows.values().stream()
+                .mapToLong(window -> window.host().wantedBytes())
+                .sum());
     }
 
     @Override
@@ -150,37 +152,30 @@ public final class RangeHost implements Hosted, Feed.Owner {
                 .ask(operator -> operator.overlays().ranked(request.token(), request.questions())));
     }
 
-    private WindowReplica newWindow(RangeCalls.Window id) {
-        String checkpoint = ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds());
-        new WindowCheckpoints(services.links().platform(), loop, checkpoint).dropIfPast(ring.inheritedThrough());
+    private WindowPart newWindow(RangeCalls.Window id) {
+
         // Its node is not caught up until it has loaded, so no priority may put that off for good.
         AtomicBoolean loaded = new AtomicBoolean();
         Loop windowLoop = cpu.over(shared.forWorkWhile(id.work(), loaded::get)).wrapping(step -> {
             step.run();
-            WindowReplica replica = windows.get(id);
+            WindowPart replica = windows.get(id);
             loaded.set(replica == null || replica.waitingFor() == null);
         });
-        return new WindowReplica(
-                (guard, mayHoldBytes) -> new WindowOperator(
-                        services.links().platform(),
-                        guard.over(windowLoop),
-                        new Ring(ring.id(), ring.log(), start, collector::position),
-                        checkpoint,
-                        floor,
-                        id.seconds(),
-                        id.ranks(),
-                        mayHoldBytes),
-                onChange ->
-                        services.operatorHeap().join(countsId + "/" + id.seconds() + "/" + id.ranks(), loop, onChange),
-                () -> services.guards().guard(countsId, "the tree of a global window"));
+        return new WindowPart(
+                services.hosting(),
+                loop,
+                windowLoop,
+                id,
+                ring,
+                new Ring(ring.id(), ring.log(), start, collector::position));
     }
 
-    private WindowReplica window(RangeCalls.Window window) {
-        WindowReplica replica = windows.get(window);
+    private OperatorHost<WindowOperator> window(RangeCalls.Window window) {
+        WindowPart replica = windows.get(window);
         if (replica == null) {
             throw SuretyException.unavailable(window + " is not known here");
         }
-        return replica;
+        return replica.host();
     }
 
     @Override
@@ -191,8 +186,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public long keepAfter() {
         return windows.values().stream()
-                .flatMap(WindowReplica::running)
-                .mapToLong(WindowOperator::ringNeededAfter)
+                .mapToLong(WindowPart::ringNeededAfter)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
@@ -205,7 +199,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public List<String> shortages() {
         return windows.values().stream()
-                .map(WindowReplica::shortage)
+                .map(window -> window.host().shortage())
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -213,7 +207,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public List<String> waitingFor() {
         return Stream.concat(
-                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowReplica::waitingFor))
+                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowPart::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -222,13 +216,13 @@ public final class RangeHost implements Hosted, Feed.Owner {
     public void delete() {
         collector.stop();
         open.dropThrough(Long.MAX_VALUE);
-        windows.values().forEach(WindowReplica::stop);
+        windows.values().forEach(window -> window.host().delete());
         windows.clear();
         ring.delete();
     }
 
     private void ringGrew() {
         open.dropThrough(collector.position());
-        windows.values().stream().flatMap(WindowReplica::running).forEach(WindowOperator::wake);
+        windows.values().forEach(window -> window.host().wake());
     }
 }

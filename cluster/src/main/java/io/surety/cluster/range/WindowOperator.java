@@ -1,14 +1,20 @@
 package io.surety.cluster.range;
 
 import io.surety.cluster.services.RangeCalls;
-import io.surety.cluster.services.Slices;
 import io.surety.dataflow.feed.Feed;
 import io.surety.mesh.Async;
 import io.surety.mesh.Waiters;
 import io.surety.operators.counts.RangeWindow;
+import io.surety.operators.graph.Grant;
+import io.surety.operators.graph.Inputs;
+import io.surety.operators.graph.Operator;
+import io.surety.operators.graph.Output;
+import io.surety.operators.graph.Start;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,14 +23,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves one window's tree to whichever slides the root asks about. Every owner is asked for totals, so all of them stay
  * one slide behind at most, and any can answer the ranks.
  */
-final class WindowOperator {
+final class WindowOperator implements Operator {
     private static final long SLICE_MS = 2;
     private static final int MAX_WAITING_QUERIES = 8;
 
@@ -32,12 +38,15 @@ final class WindowOperator {
     private final Loop loop;
     private final Ring ring;
     private final long seconds;
-    private final LongPredicate mayHoldBytes;
-    private final WindowCheckpoints checkpoints;
+    private final Grant grant;
+
+    /** The window has counted no slide up to this one. */
+    private final long origin;
+
     private final RangeWindow window;
     private final Overlays overlays;
     private final Lookaheads lookaheads;
-    private final Slices slices;
+    private final Runnable wake;
     private final Waiters waiters;
     private final Deque<Query> queries = new ArrayDeque<>();
     private final Map<Long, CompletableFuture<RangeCalls.Overlay>> building = new HashMap<>();
@@ -52,43 +61,44 @@ final class WindowOperator {
             List<List<RangeCalls.Ranked>> values,
             CompletableFuture<List<List<RangeCalls.Ranked>>> reply) {}
 
-    /** @param mayHoldBytes told the tree's size, and says whether it may go on. */
+    /**
+     * @param floor with no checkpoint, it ignores the slides up to this one, which no result needs
+     * @param wake asks its host for a turn
+     */
     WindowOperator(
-            Platform platform,
-            Loop loop,
-            Ring ring,
-            String checkpointPath,
-            long floor,
-            long seconds,
-            boolean ranks,
-            LongPredicate mayHoldBytes) {
+            Platform platform, Loop loop, Ring ring, RangeCalls.Window id, long floor, Start start, Runnable wake) {
         this.platform = platform;
         this.loop = loop;
         this.ring = ring;
-        this.seconds = seconds;
-        this.mayHoldBytes = mayHoldBytes;
-        this.checkpoints = new WindowCheckpoints(platform, loop, checkpointPath);
-        this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
+        this.seconds = id.seconds();
+        this.grant = start.grant();
+        ByteReader saved = start.checkpoint() == null ? null : new ByteReader(start.checkpoint());
+        this.origin = saved == null ? floor : saved.getSigned();
+        this.window = new RangeWindow(ring.log(), origin, seconds, id.ranks());
+        if (saved != null) {
+            var _ = window.restore(saved.getBytes());
+        }
         this.overlays = new Overlays(ring, window, platform.random());
         this.lookaheads = new Lookaheads(platform, loop, window, seconds, overlays::discard);
-        this.slices = new Slices(loop, this::work);
+        this.wake = wake;
         this.waiters = new Waiters(loop);
+    }
+
+    static long slideOf(byte[] checkpoint) {
+        ByteReader in = new ByteReader(checkpoint);
+        var _ = in.getSigned();
+        return RangeWindow.slideOf(in.getBytes());
     }
 
     /** Follows what has been decided, in case the root's requests do not reach this owner. */
     void keepUpWith(long decided) {
         target = Math.max(target, decided);
-        wake();
-    }
-
-    void wake() {
-        slices.wake();
     }
 
     CompletableFuture<RangeWindow.Totals> totals(long after) {
         requireWhole(after + 1);
         target = after;
-        wake();
+        wake.run();
         return waiters.await(Feed.WAIT_MS, "the counts of " + ring.id(), () -> {
             if (stopped || target != after) {
                 throw SuretyException.unavailable("the window has moved on");
@@ -116,7 +126,7 @@ final class WindowOperator {
 
     private CompletableFuture<RangeCalls.Overlay> awaitOverlay(long slide, OpenCounts open) {
         if (lookaheads.any()) {
-            wake();
+            wake.run();
         }
         return waiters.await(Feed.WAIT_MS, "the window of " + ring.id(), () -> {
             if (stopped) {
@@ -140,12 +150,12 @@ final class WindowOperator {
         Query query = new Query(wanted, new ArrayList<>(), new CompletableFuture<>());
         queries.add(query);
         target = Math.max(target, wanted.getLast().slide());
-        wake();
+        wake.run();
         return query.reply;
     }
 
-    long ringNeededAfter() {
-        long oldest = Math.min(checkpoints.slide(), lastArrival == Long.MIN_VALUE ? Long.MAX_VALUE : lastArrival);
+    long ringNeededAfter(long checkpointSlide) {
+        long oldest = Math.min(checkpointSlide, lastArrival == Long.MIN_VALUE ? Long.MAX_VALUE : lastArrival);
         return oldest == Long.MAX_VALUE ? oldest : oldest - seconds;
     }
 
@@ -154,9 +164,29 @@ final class WindowOperator {
         return loaded ? null : "loading the " + seconds + " s window of " + ring.id();
     }
 
-    void stop() {
+    @Override
+    public long position() {
+        return lastArrival;
+    }
+
+    @Override
+    public long heapBytes() {
+        return window.heapBytes();
+    }
+
+    @Override
+    public @Nullable Supplier<byte[]> checkpoint() {
+        return loaded && arrived && queries.isEmpty()
+                ? () -> new ByteWriter()
+                        .putSigned(origin)
+                        .putBytes(window.checkpoint())
+                        .toBytes()
+                : null;
+    }
+
+    @Override
+    public void stop() {
         stopped = true;
-        checkpoints.delete();
         lookaheads.dropAll();
         overlays.discard();
         failQueries("the window is no longer on this node");
@@ -165,13 +195,14 @@ final class WindowOperator {
 
     /** A root that lags may ask for a slide long decided, whose first readings this owner never counted. */
     private void requireWhole(long slide) {
-        if (Math.max(ring.start(), slide - seconds) < checkpoints.origin()) {
+        if (Math.max(ring.start(), slide - seconds) < origin) {
             throw SuretyException.unavailable(ring.id() + " no longer holds the window of slide " + slide);
         }
     }
 
-    private boolean work() {
-        if (stopped || !fitsHeap()) {
+    @Override
+    public boolean advance(Inputs in, Output out) {
+        if (!grant.hold(heapBytes())) {
             return false;
         }
         try {
@@ -191,14 +222,8 @@ final class WindowOperator {
         loaded = true;
         boolean more = lookaheads.advance();
         waiters.wake();
-        if (fitsHeap()) {
-            checkpoints.maybeSave(window, lastArrival);
-        }
-        return more;
-    }
 
-    private boolean fitsHeap() {
-        return mayHoldBytes.test(window.heapBytes());
+        return more;
     }
 
     private void answer(Query query) {

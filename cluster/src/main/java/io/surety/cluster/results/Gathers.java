@@ -1,13 +1,17 @@
 package io.surety.cluster.results;
 
 import io.surety.cluster.services.GatherCalls;
-import io.surety.cluster.services.Guards;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.host.Job;
+import io.surety.dataflow.host.OperatorHost;
+import io.surety.dataflow.host.Site;
 import io.surety.dataflow.load.Work;
 import io.surety.mesh.Async;
+import io.surety.operators.graph.Start;
 import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,19 +25,42 @@ import java.util.TreeSet;
  */
 public final class Gathers {
     private final NodeServices services;
-    private final Map<Long, Guarded> gathers = new TreeMap<>();
+    private final Map<Long, GatherPart> gathers = new TreeMap<>();
     private int started;
 
-    /** A gather, whose own tasks run under the guard, and the loop beneath that. */
-    private record Guarded(TaskGather gather, Guards.Guard guard, Loop loop) {
-        void keepUpWith(ControlState.StartedTask task) {
-            loop.execute(() -> {
-                guard.run(() ->
-                        gather.keepUpWith(task.results().safe(), task.entry().priority()));
-                if (guard.isStopped()) {
-                    gather.stop();
-                }
-            });
+    /** Where one task's gather runs. Used on its loop. */
+    private final class GatherPart implements Site<TaskGather> {
+        final TaskEntry task;
+        final Loop loop;
+        final OperatorHost<TaskGather> host;
+        long decided;
+
+        /** Loops are taken from the other end than subscribers take them, so that a task's two copies run side by side. */
+        GatherPart(TaskEntry task) {
+            this.task = task;
+            this.decided = task.start();
+            this.loop = services.meter()
+                    .ordered(services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE))
+                    .forWork(new Work.Task(task.id()));
+            Job job = new Job(task.id(), work(), HashRange.ALL, task.start());
+            this.host = new OperatorHost<>(services.hosting(), loop, loop, job, task.id() + " gather", this);
+        }
+
+        void keepUpWith(ControlState.StartedTask newest) {
+            decided = newest.results().safe();
+            host.update(work(), newest.entry().priority());
+            host.tell(gather -> gather.keepUpWith(decided));
+        }
+
+        @Override
+        public TaskGather start(Start start) {
+            TaskGather gather = new TaskGather(services, host.guarded(loop), task, start.grant(), host::wake);
+            gather.keepUpWith(decided);
+            return gather;
+        }
+
+        private String work() {
+            return "the merged rows of " + task.name();
         }
     }
 
@@ -51,7 +78,7 @@ public final class Gathers {
     /** A line for each that is stopped for want of heap. */
     public List<String> shortages() {
         return gathers.values().stream()
-                .map(known -> known.gather.shortage())
+                .map(known -> known.host.shortage())
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -59,18 +86,16 @@ public final class Gathers {
     private void listen() {
         services.control().onChange(this::update);
         services.links().rpc().serve(GatherCalls.GATHER, request -> {
-            Guarded known = gathers.get(request.taskId());
+            GatherPart known = gathers.get(request.taskId());
             return known == null
                     ? Async.unavailable("task " + request.taskId() + " is not known here")
-                    : Async.call(known.loop, () -> known.guard.answer(() -> known.gather.gather(request)));
+                    : Async.call(known.loop, () -> known.host.ask(gather -> gather.gather(request)));
         });
     }
 
     private void update() {
         ControlState state = services.control().state();
-        List.copyOf(gathers.keySet()).stream()
-                .filter(id -> Objects.requireNonNull(gathers.get(id)).guard.mayRetry())
-                .forEach(this::drop);
+
         Set<Long> unwanted = new TreeSet<>(gathers.keySet());
         if (state.map().control().computes(services.links().self())) {
             state.map().tasks().stream()
@@ -78,24 +103,15 @@ public final class Gathers {
                     .flatMap(task -> state.startedTask(task.id()).stream())
                     .forEach(task -> {
                         unwanted.remove(task.entry().id());
-                        gathers.computeIfAbsent(task.entry().id(), _ -> start(task.entry()))
-                                .keepUpWith(task);
+                        GatherPart part = gathers.computeIfAbsent(task.entry().id(), _ -> new GatherPart(task.entry()));
+                        part.loop.execute(() -> part.keepUpWith(task));
                     });
         }
         unwanted.forEach(this::drop);
     }
 
     private void drop(long taskId) {
-        Guarded known = Objects.requireNonNull(gathers.remove(taskId));
-        known.loop.execute(known.gather::stop);
-    }
-
-    /** Loops are taken from the other end than subscribers take them, so that a task's two copies run side by side. */
-    private Guarded start(TaskEntry task) {
-        Loop loop = services.meter()
-                .ordered(services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE))
-                .forWork(new Work.Task(task.id()));
-        Guards.Guard guard = services.guards().guard(task.id(), "the merged rows of " + task.name());
-        return new Guarded(new TaskGather(services, guard.over(loop), task), guard, loop);
+        GatherPart known = Objects.requireNonNull(gathers.remove(taskId));
+        known.loop.execute(known.host::delete);
     }
 }

@@ -1,13 +1,13 @@
 package io.surety.cluster.results;
 
 import io.surety.api.ResultsGoneException;
-import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.host.Milestone;
 import io.surety.mesh.Defects;
 import io.surety.mesh.Nudge;
 import io.surety.operators.rows.NetChanges;
@@ -177,10 +177,10 @@ final class SharedView {
                 ResultSubscription.requireRetained(started, windowEnd);
                 return false;
             }
-            Milestone.GATHERED.passed(services, FeedId.results(task.id()), windowEnd);
+            Milestone.GATHERED.passed(services.links(), FeedId.results(task.id()), windowEnd);
             published = assembler.make(windowEnd);
             handOut();
-            Milestone.WRITTEN.passed(services, FeedId.results(task.id()), windowEnd);
+            Milestone.WRITTEN.passed(services.links(), FeedId.results(task.id()), windowEnd);
         } catch (SuretyException failure) {
             readers().stream().filter(reader -> reader.wanted() == windowEnd).forEach(reader -> reader.fail(failure));
         }

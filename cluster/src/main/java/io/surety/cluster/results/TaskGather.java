@@ -3,14 +3,15 @@ package io.surety.cluster.results;
 import io.surety.cluster.services.FailedSlides;
 import io.surety.cluster.services.GatherCalls;
 import io.surety.cluster.services.NodeServices;
-import io.surety.cluster.services.OperatorHeap;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
-import io.surety.mesh.Nudge;
 import io.surety.mesh.Waiters;
-import io.surety.operators.rows.ViewTooLargeException;
+import io.surety.operators.graph.Grant;
+import io.surety.operators.graph.Inputs;
+import io.surety.operators.graph.Operator;
+import io.surety.operators.graph.Output;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
@@ -24,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  * Runs a gather that spans partitions before each of its results is decided. So the ceiling covers it, and the header can
  * say whether it failed. Used on a subscriber loop.
  */
-final class TaskGather {
+final class TaskGather implements Operator {
     private static final long RETRY_DELAY_MS = 25;
 
     private final NodeServices services;
     private final Loop loop;
     private final TaskEntry task;
-    private final Nudge work;
+    private final Runnable wake;
     private final Waiters waiters;
-    private final OperatorHeap.Part heap;
+    private final Grant grant;
     private final List<FailedSlides> failures = new ArrayList<>();
 
     /** Failures are known in (decided, through]. */
@@ -46,45 +47,35 @@ final class TaskGather {
     private @Nullable TaskRows rows;
     private boolean stopped;
 
-    TaskGather(NodeServices services, Loop loop, TaskEntry task) {
+    TaskGather(NodeServices services, Loop loop, TaskEntry task, Grant grant, Runnable wake) {
         this.services = services;
         this.loop = loop;
         this.task = task;
-        this.work = new Nudge(loop, this::work);
+        this.wake = wake;
         this.waiters = new Waiters(loop);
-        this.heap = services.operatorHeap().join(task.id() + " gather", loop, work);
+        this.grant = grant;
         this.decided = task.start();
         this.through = decided;
         this.wanted = decided;
     }
 
-    /** Null unless it is stopped for want of heap. Any loop may call. */
-    @Nullable
-    String shortage() {
-        return heap.isStopped() ? heap.shortage() : null;
-    }
-
     /** A copy that is behind goes straight to the newest decided result, to be ready for the next. */
-    void keepUpWith(long newlyDecided, int priority) {
-        heap.describe("the merged rows of " + task.name(), priority);
+    void keepUpWith(long newlyDecided) {
         decided = Math.max(decided, newlyDecided);
         failures.removeIf(run -> run.through() <= decided);
         through = Math.max(through, task.resultThrough(decided) - 1);
         wanted = Math.max(wanted, decided);
-        work.run();
     }
 
     CompletableFuture<GatherCalls.Gathered> gather(GatherCalls.Request request) {
         wanted = Math.max(wanted, request.through());
-        work.run();
+        wake.run();
         long after = request.after();
         return waiters.await(Feed.WAIT_MS, "the result after slide " + after, () -> {
             if (stopped || after < decided) {
                 throw SuretyException.unavailable("this node has moved on");
             }
-            if (through <= after && heap.isStopped()) {
-                throw SuretyException.unavailable(heap.shortage());
-            }
+
             return through <= after
                     ? null
                     : new GatherCalls.Gathered(
@@ -95,40 +86,42 @@ final class TaskGather {
         });
     }
 
-    void stop() {
-        stopped = true;
-        rows = null;
-        heap.leave();
+    @Override
+    public boolean advance(Inputs in, Output out) {
+        StreamEntry stream = services.control().map().stream(task.streamId()).orElse(null);
+        if (stream == null) {
+            return false;
+        }
+        rows = Objects.requireNonNullElseGet(rows, this::newRows);
+        boolean more = merge(rows, stream);
         waiters.wake();
+        return more;
     }
 
-    private void work() {
-        StreamEntry stream = services.control().map().stream(task.streamId()).orElse(null);
-        if (stopped || stream == null) {
-            return;
-        }
-        if (!heap.isStopped()) {
-            rows = Objects.requireNonNullElseGet(rows, this::newRows);
-            advance(rows, stream);
-        }
-        if (rows != null && !heap.hold(rows.heapBytes())) {
-            dropRows();
-        }
+    @Override
+    public long position() {
+        return through;
+    }
+
+    @Override
+    public long heapBytes() {
+        return rows == null ? 0 : rows.heapBytes();
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+        rows = null;
         waiters.wake();
     }
 
     private TaskRows newRows() {
-        TaskRows fresh = new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL);
-        fresh.view().growOnlyIf(bytes -> heap.hold(fresh.heapBytes() + bytes));
+        TaskRows fresh = new TaskRows(new TaskFeeds(services, loop, task.id(), wake), task, HashRange.ALL);
+        fresh.view().growOnlyIf(bytes -> grant.hold(fresh.heapBytes() + bytes));
         return fresh;
     }
 
-    private void dropRows() {
-        rows = null;
-        heap.hold(0);
-    }
-
-    private void advance(TaskRows input, StreamEntry stream) {
+    private boolean merge(TaskRows input, StreamEntry stream) {
         long windowEnd = task.resultAfter(through);
         List<PartitionEntry> owners = stream.ownersOf(windowEnd);
         try {
@@ -137,13 +130,12 @@ final class TaskGather {
                 input.readAhead(windowEnd);
             } else if (!owners.isEmpty() && input.read(windowEnd, owners, _ -> false)) {
                 settle(input, windowEnd);
-                work.run();
+                return true;
             }
-        } catch (ViewTooLargeException _) {
-            dropRows();
         } catch (SuretyException outOfReach) {
-            loop.schedule(RETRY_DELAY_MS, work);
+            loop.schedule(RETRY_DELAY_MS, wake);
         }
+        return false;
     }
 
     private void settle(TaskRows input, long windowEnd) {

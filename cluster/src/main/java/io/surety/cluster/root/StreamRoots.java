@@ -1,12 +1,12 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.services.Guards;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlReplica;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.load.Work;
 import io.surety.mesh.Nudge;
 import io.surety.platform.Loop;

@@ -1,8 +1,6 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.services.FailedSlides;
-import io.surety.cluster.services.Guards;
-import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlMachine;
 import io.surety.control.ControlReplica;
@@ -11,6 +9,8 @@ import io.surety.control.Strain;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.host.Guards;
+import io.surety.dataflow.host.Milestone;
 import io.surety.dataflow.load.Work;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
@@ -162,7 +162,7 @@ final class TaskRoot {
             }
             return;
         }
-        Milestone.ROWS_COMPLETE.passed(services, FeedId.results(taskId), complete);
+        Milestone.ROWS_COMPLETE.passed(services.links(), FeedId.results(taskId), complete);
         long made = task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete;
         if (made == resultsThrough()) {
             if (stream.hasCeilingAt(oldestResult)) {
@@ -270,7 +270,7 @@ final class TaskRoot {
         Runnable done = () -> {
             if (!decisions.isEmpty()) {
                 Milestone.DECIDED.passed(
-                        services, feed, decisions.getFirst().span().through());
+                        services.links(), feed, decisions.getFirst().span().through());
             }
             deciding.remove(feed);
             if (!stopped) {

@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
 import io.surety.api.NodeAddress;
-import io.surety.cluster.services.Milestone;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.host.Milestone;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import io.surety.operators.counts.RankBounds;
@@ -135,7 +135,7 @@ final class WindowSeries {
     private void take(Batch batch) {
         long nowMs = services.links().clock().nowMs();
         if (batch.through > known.newest()) {
-            Milestone.RANKED.passed(services, seconds, batch.through);
+            Milestone.RANKED.passed(services.links(), seconds, batch.through);
             estimator.noteExact(
                     batch.through,
                     Objects.requireNonNull(batch.summaries.lastEntry()).getValue());
@@ -250,7 +250,7 @@ final class WindowSeries {
                 }
             }
         }
-        Milestone.TOTALLED.passed(services, seconds, end);
+        Milestone.TOTALLED.passed(services.links(), seconds, end);
         Batch batch = new Batch(after, end, new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
         WindowTotal[] totals = new WindowTotal[ranges.size()];

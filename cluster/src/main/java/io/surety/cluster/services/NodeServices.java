@@ -2,6 +2,9 @@ package io.surety.cluster.services;
 
 import io.surety.control.ControlView;
 import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.host.Guards;
+import io.surety.dataflow.host.Hosting;
+import io.surety.dataflow.host.OperatorHeap;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.mesh.Links;
@@ -16,4 +19,8 @@ public record NodeServices(
         LoadMeter meter,
         PartitionHeap partitionHeap,
         OperatorHeap operatorHeap,
-        Guards guards) {}
+        Guards guards) {
+    public Hosting hosting() {
+        return new Hosting(links, feeds, control, operatorHeap, guards);
+    }
+}

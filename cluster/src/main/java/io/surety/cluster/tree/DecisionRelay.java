@@ -62,10 +62,15 @@ public final class DecisionRelay {
         links.rpc().serve(RELAY, this::share);
     }
 
-    /** A task's globals in (after, through], at least one slide of them, for the partition of a hash. Any loop may call. */
-    public CompletableFuture<Span> readForPartition(long taskId, long after, long through, long hash) {
+    /** A task's globals past a slide, for the partition of a hash. Any loop may call. */
+    public CompletableFuture<Span> readForPartition(long taskId, long after, long hash) {
         return start(
-                new Read(FeedId.globals(taskId), after, through, FeedReader.PATIENCE_FOR_NEW_MS, Integer.MAX_VALUE),
+                new Read(
+                        FeedId.globals(taskId),
+                        after,
+                        Long.MAX_VALUE,
+                        FeedReader.PATIENCE_FOR_NEW_MS,
+                        Integer.MAX_VALUE),
                 hash);
     }
 

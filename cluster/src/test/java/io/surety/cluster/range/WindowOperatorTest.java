@@ -7,8 +7,10 @@ import io.surety.cluster.services.RangeCalls;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.graph.Start;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.HashRange;
 import io.surety.storage.SegmentLimits;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
@@ -26,6 +28,7 @@ class WindowOperatorTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Platform platform = simulation.machine("n1").boot();
+    private WindowOperator owner;
 
     @Test
     void refusesTheTotalOfAWindowThatReachesBackPastItsFloor() {
@@ -73,8 +76,24 @@ class WindowOperatorTest {
                             .mapToObj(slide -> new Span.Item(slide, SlideCounts.ofSorted(new long[] {slide}, 1, 0)))
                             .toList()));
             Ring ring = new Ring(FeedId.counts(1, 0), log, START, () -> END);
-            return question.apply(
-                    new WindowOperator(platform, platform.mainLoop(), ring, "tree", floor, SECONDS, true, _ -> true));
+            Start start = new Start(START, START, HashRange.ALL, null, _ -> true);
+            owner = new WindowOperator(
+                    platform,
+                    platform.mainLoop(),
+                    ring,
+                    new RangeCalls.Window(ring.id(), SECONDS, true),
+                    floor,
+                    start,
+                    this::giveTurn);
+            return question.apply(owner);
         }));
+    }
+
+    private void giveTurn() {
+        platform.mainLoop().execute(() -> {
+            if (owner.advance(null, null)) {
+                giveTurn();
+            }
+        });
     }
 }

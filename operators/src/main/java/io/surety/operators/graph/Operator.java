@@ -1,5 +1,6 @@
 package io.surety.operators.graph;
 
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -21,7 +22,10 @@ public interface Operator {
 
     long heapBytes();
 
-    /** What would spare a later start most of its loading, or null if there is nothing to save just now. */
+    /**
+     * What would spare a later start most of its loading, or null if there is nothing to save just now. It begins with the
+     * last slide that it counts, as {@link ByteWriter#putSigned} writes that.
+     */
     default @Nullable Supplier<byte[]> checkpoint() {
         return null;
     }
@@ -31,6 +35,11 @@ public interface Operator {
         return OptionalLong.empty();
     }
 
-    /** It is being dropped. Only an operator that answers questions has anything to do then. */
+    /** False while it works on a slide whose readers it has already answered in some other way. */
+    default boolean isAwaited() {
+        return true;
+    }
+
+    /** It is being dropped. It lets go of its files, and refuses the questions that wait. */
     default void stop() {}
 }

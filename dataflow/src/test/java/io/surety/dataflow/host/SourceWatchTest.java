@@ -1,8 +1,8 @@
-package io.surety.cluster.partition;
+package io.surety.dataflow.host;
 
-import static io.surety.cluster.partition.SourceWatch.Verdict.FAILED;
-import static io.surety.cluster.partition.SourceWatch.Verdict.UNKNOWN;
-import static io.surety.cluster.partition.SourceWatch.Verdict.WORKING;
+import static io.surety.dataflow.host.SourceWatch.Verdict.FAILED;
+import static io.surety.dataflow.host.SourceWatch.Verdict.UNKNOWN;
+import static io.surety.dataflow.host.SourceWatch.Verdict.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

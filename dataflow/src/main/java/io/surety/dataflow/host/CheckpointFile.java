@@ -1,10 +1,11 @@
-package io.surety.cluster.services;
+package io.surety.dataflow.host;
 
+import io.surety.dataflow.feed.Feed;
+import io.surety.operators.graph.Operator;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.storage.CheckedFile;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class CheckpointFile {
     private boolean saving;
     private boolean deleted;
 
-    public CheckpointFile(Platform platform, Loop loop, String path, long minSlidesBetween) {
+    private CheckpointFile(Platform platform, Loop loop, String path, long minSlidesBetween) {
         this.platform = platform;
         this.loop = loop;
         this.path = path;
@@ -35,23 +36,29 @@ public final class CheckpointFile {
         this.dueAtMs = platform.clock().monotonicMs() + MIN_MS_BETWEEN;
     }
 
+    /** Opens a file beside a feed. What it holds is dropped if it has counted slides that the feed could not keep. */
+    public static CheckpointFile beside(
+            Feed feed,
+            String name,
+            Platform platform,
+            Loop loop,
+            long minSlidesBetween,
+            ToLongFunction<byte[]> slideOf) {
+        CheckpointFile file = new CheckpointFile(platform, loop, feed.sideFile(name), minSlidesBetween);
+        byte[] stored = CheckedFile.read(platform.disk(), file.path, FORMAT_VERSION);
+        if (stored != null) {
+            file.savedSlide = slideOf.applyAsLong(stored);
+            if (file.savedSlide > feed.inheritedThrough()) {
+                file.clear();
+            }
+        }
+        return file;
+    }
+
     /** Null also if its state might not fit. That is then loaded slice by slice, and can be stopped in time. */
-    public byte @Nullable [] read() {
+    byte @Nullable [] read() {
         byte[] stored = CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
         return stored != null && isFree((EXPANSION + 1L) * stored.length) ? stored : null;
-    }
-
-    /** Deletes a checkpoint that has counted slides past this one. */
-    public void dropIfPast(long slide, ToLongFunction<byte[]> slideOf) {
-        byte[] stored = CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
-        if (stored != null && slideOf.applyAsLong(stored) > slide) {
-            platform.disk().delete(path);
-        }
-    }
-
-    /** Notes the slide of what was read. */
-    public void restoredAt(long slide) {
-        savedSlide = slide;
     }
 
     /** The slide that a restart would begin from, or Long.MAX_VALUE. */
@@ -60,12 +67,15 @@ public final class CheckpointFile {
     }
 
     /** The copies that are made on the way to the disk take about as much heap as the state, and only if that is free. */
-    public void maybeSave(long slide, LongSupplier stateBytes, Supplier<byte[]> content) {
+    void maybeSave(Operator operator) {
+        long slide = operator.position();
         long nowMs = platform.clock().monotonicMs();
-        if (saving || slide < dueAtSlide || nowMs < dueAtMs) {
+        boolean due = !saving && slide != savedSlide && slide >= dueAtSlide && nowMs >= dueAtMs;
+        Supplier<byte[]> content = due ? operator.checkpoint() : null;
+        if (content == null) {
             return;
         }
-        long copyBytes = stateBytes.getAsLong();
+        long copyBytes = operator.heapBytes();
         if (!isFree(copyBytes)) {
             return;
         }
@@ -89,7 +99,15 @@ public final class CheckpointFile {
                 });
     }
 
-    public void delete() {
+    /** Drops what is saved. Later checkpoints are still taken. */
+    public void clear() {
+        if (savedSlide != Long.MAX_VALUE) {
+            savedSlide = Long.MAX_VALUE;
+            platform.disk().delete(path);
+        }
+    }
+
+    void delete() {
         deleted = true;
         platform.disk().delete(path);
     }

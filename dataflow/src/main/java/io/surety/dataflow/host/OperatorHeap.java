@@ -1,4 +1,4 @@
-package io.surety.cluster.services;
+package io.surety.dataflow.host;
 
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;

@@ -1,4 +1,4 @@
-package io.surety.cluster.partition;
+package io.surety.dataflow.host;
 
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Urgency;
@@ -6,15 +6,15 @@ import io.surety.dataflow.load.Work;
 import io.surety.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a {@link RowProducer}'s slices of work their place on its loop, by who waits for them. */
-final class RowPacer {
+/** Gives a {@link FeedPart}'s slices of work their place on its loop, by who waits for them. */
+final class Pacer {
     private static final long LONGEST_REST_MS = 2_000;
 
     interface Producer {
         /** Whether no result waits for it. */
         boolean isSpare();
 
-        /** Whether it has yet to make a slide's rows. */
+        /** Whether it has yet to make a slide. */
         boolean isLoading();
 
         boolean caughtUp();
@@ -27,13 +27,13 @@ final class RowPacer {
     private record Resting(Runnable slice, Loop.Timer timer) {}
 
     private final PartLoop loop;
-    private final long taskId;
+    private final long ownerId;
     private final Producer producer;
     private @Nullable Resting resting;
 
-    RowPacer(PartLoop loop, long taskId, Producer producer) {
+    Pacer(PartLoop loop, long ownerId, Producer producer) {
         this.loop = loop;
-        this.taskId = taskId;
+        this.ownerId = ownerId;
         this.producer = producer;
     }
 
@@ -47,7 +47,7 @@ final class RowPacer {
         Urgency urgency = spare || !producer.caughtUp()
                 ? Urgency.LOADING
                 : producer.standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
-        loop.executeSlice(taskId, spare ? new Work.Spare() : new Work.Task(taskId), urgency, slice);
+        loop.executeSlice(ownerId, spare ? new Work.Spare() : new Work.Task(ownerId), urgency, slice);
     }
 
     /** Ends a rest if results have come to wait for the producer. */

@@ -1,4 +1,4 @@
-package io.surety.cluster.services;
+package io.surety.dataflow.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.surety.cluster.partition;
+package io.surety.dataflow.host;
 
 import io.surety.dataflow.feed.Feed;
 

@@ -1,7 +1,5 @@
-package io.surety.cluster.partition;
+package io.surety.dataflow.host;
 
-import io.surety.cluster.services.NodeServices;
-import io.surety.control.catalog.Placement;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
@@ -9,28 +7,28 @@ import io.surety.storage.Span;
 import java.util.List;
 
 /**
- * Copies a task's rows from a peer in place of computing them: at a replica that only stores, and under overload at all but
- * the first. They are as exact and as durable as before, but this replica must load its window before it can make any.
+ * Copies a part's output from a peer in place of computing it: at a replica that only stores, and under overload at all but
+ * the first. It is as exact and as durable as before, but this replica must load its state before it can make any.
  */
-final class RowCopier {
+final class OutputCopier {
     private static final long RETRY_MS = 200;
 
     /** The producer whose work it may spare. */
     interface Producer {
-        /** The slide after which it wants rows. */
+        /** The slide after which it wants output. */
         long position();
 
         /** Whether its operators have loaded their window and reached the newest slide. */
         boolean caughtUp();
 
-        void copied(Span rows);
+        void copied(Span slides);
 
         void wake();
     }
 
-    private final NodeServices services;
+    private final Hosting services;
     private final Loop loop;
-    private final FeedId rows;
+    private final FeedId feed;
     private final Producer producer;
     private final SourceWatch watch = new SourceWatch();
     private boolean lightened;
@@ -40,28 +38,23 @@ final class RowCopier {
     private boolean copying;
     private boolean pulling;
 
-    RowCopier(NodeServices services, Loop loop, FeedId rows, Producer producer) {
+    OutputCopier(Hosting services, Loop loop, FeedId feed, Producer producer) {
         this.services = services;
         this.loop = loop;
-        this.rows = rows;
+        this.feed = feed;
         this.producer = producer;
     }
 
-    /** Whether the rows come from a peer, so that no operators are needed here. */
+    /** Whether the output comes from a peer, so that no operators are needed here. */
     boolean copying() {
         return copying;
     }
 
-    void update(boolean lighten, boolean stores, Placement placement) {
-        String self = services.links().self();
-        String first = placement.replicas().getFirst();
-        storing = stores;
-        boolean computes = !stores
-                && (!lighten
-                        || self.equals(first)
-                        || self.equals(placement.destination().getFirst()));
-        // Readers wait at the first replica, so one that stores turns to the others before it.
-        sources = stores ? placement.computing().reversed() : computes ? List.of() : List.of(first);
+/** @param from the replicas to copy from in turn; none if this one computes */
+void update(boolean lighten, boolean stores, List<String> from) {
+boolean computes = from.isEmpty();
+storing = stores;
+sources = from;
         // At first the source may be behind for want of the very CPU that this frees. Later it must prove itself.
         if (stores || (!computes && !lightened)) {
             copying = true;
@@ -106,7 +99,7 @@ final class RowCopier {
         pulling = true;
         long askedAtMs = nowMs();
         loop.when(
-                services.feeds().reader().readFrom(node, rows, producer.position()),
+                services.feeds().reader().readFrom(node, feed, producer.position()),
                 span -> {
                     pulling = false;
                     watch.sentRows();

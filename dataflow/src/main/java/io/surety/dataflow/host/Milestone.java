@@ -1,5 +1,6 @@
-package io.surety.cluster.services;
+package io.surety.dataflow.host;
 
+import io.surety.mesh.Links;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,7 @@ public enum Milestone {
     /** Globals, and later the header. */
     DECIDED,
     GLOBALS_RECEIVED,
+    /** A slide of a task's rows, or of another vertex. */
     ROWS_MADE,
     ROWS_COMPLETE,
     GATHERED,
@@ -21,14 +23,10 @@ public enum Milestone {
     private static final Logger LOG = LoggerFactory.getLogger(Milestone.class);
 
     /** The time is the cluster's, so the logs of several machines can be laid side by side. */
-    public void passed(NodeServices services, Object subject, long slide) {
+    public void passed(Links links, Object subject, long slide) {
         if (LOG.isDebugEnabled()) {
             LOG.debug(
-                    "{} {} slide {} at {}",
-                    this,
-                    subject,
-                    slide,
-                    services.links().clock().nowMs());
+                    "{} {} slide {} at {}", this, subject, slide, links.clock().nowMs());
         }
     }
 }

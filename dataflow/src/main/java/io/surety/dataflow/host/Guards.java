@@ -1,4 +1,4 @@
-package io.surety.cluster.services;
+package io.surety.dataflow.host;
 
 import io.surety.mesh.Defects;
 import io.surety.platform.Loop;

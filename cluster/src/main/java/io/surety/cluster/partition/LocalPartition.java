@@ -1,0 +1,28 @@
+package io.surety.cluster.partition;
+
+import io.surety.dataflow.host.LocalBlocks;
+import io.surety.ingest.Partition;
+import io.surety.storage.block.BlockSource;
+
+/** A partition's replica, as the operators beside it see it. */
+record LocalPartition(Partition partition, long origin) implements LocalBlocks {
+    @Override
+    public BlockSource blocks() {
+        return partition.blocks();
+    }
+
+    @Override
+    public long closedThrough() {
+        return partition.closedThrough();
+    }
+
+    @Override
+    public long floor() {
+        return partition.floor();
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return partition.group().status().waitingFor() == null;
+    }
+}

@@ -1,0 +1,81 @@
+package io.surety.cluster.partition;
+
+import java.util.List;
+
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.host.Duty;
+import io.surety.dataflow.host.FeedPart;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.protocol.SuretyException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of the graph that run beside one replica of a partition, kept in line with the map. Used on its loop. */
+final class PartitionOperators {
+    private final NodeServices services;
+    private final PartLoop loop;
+    private final LocalPartition local;
+    private final Map<Long, TaskPart> tasks = new TreeMap<>();
+
+    PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local) {
+        this.services = services;
+        this.loop = loop;
+        this.local = local;
+    }
+
+    void update(ClusterMap map, long streamId, PartitionEntry entry) {
+        Set<Long> unwanted = new TreeSet<>(tasks.keySet());
+        for (TaskEntry task : map.tasksOf(streamId)) {
+            if (task.plan().keyed() != null && !task.definition().awaitsUpgrade()) {
+                unwanted.remove(task.id());
+                Duty duty = dutyOf(entry, task.priority(), map.overload().lightens(task.id()));
+                tasks.computeIfAbsent(task.id(), _ -> new TaskPart(services, loop, local, entry, task, duty))
+                        .part()
+                        .update(duty);
+            }
+        }
+        unwanted.forEach(id -> Objects.requireNonNull(tasks.remove(id)).part().delete());
+    }
+
+    Stream<FeedPart> parts() {
+        return tasks.values().stream().map(TaskPart::part);
+    }
+
+    TaskPart task(long id) {
+        TaskPart task = tasks.get(id);
+        if (task == null) {
+            throw SuretyException.unavailable("task " + id + " is not known here");
+        }
+        return task;
+    }
+
+    Stream<@Nullable String> waitingFor() {
+        return tasks.values().stream().map(TaskPart::waitingFor);
+    }
+
+    void delete() {
+        parts().forEach(FeedPart::delete);
+        tasks.clear();
+    }
+
+    private Duty dutyOf(PartitionEntry entry, int priority, boolean lightened) {
+        String self = services.links().self();
+        Placement placement = entry.placement();
+        String first = placement.replicas().getFirst();
+        boolean alwaysComputes =
+                self.equals(first) || self.equals(placement.destination().getFirst());
+        boolean stores = !placement.computes(self);
+// Readers wait at the first replica, so one that stores turns to the others before it.
+List<String> sources = stores ? placement.computing().reversed() : lightened && !alwaysComputes ? List.of(first) : List.of();
+return new Duty(priority, entry.through(), entry.pending(), placement.inTransitAt(self), self.equals(first), lightened, stores, sources);
+    }
+}

@@ -1,0 +1,143 @@
+package io.surety.cluster.range;
+
+import io.surety.cluster.combine.ClosedInputs;
+import io.surety.cluster.combine.CountsScope;
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.RangeCalls;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.host.Inlet;
+import io.surety.dataflow.host.Job;
+import io.surety.dataflow.host.Milestone;
+import io.surety.dataflow.host.OperatorHost;
+import io.surety.dataflow.host.Site;
+import io.surety.operators.counts.ValueRange;
+import io.surety.operators.graph.CountsMerge;
+import io.surety.operators.graph.Delivery;
+import io.surety.operators.graph.Start;
+import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Where a range's counts are merged: the edge that routes them here by value, and the ring that they go into. */
+final class RingPart implements Site<CountsMerge> {
+    private static final String WORK = "the counts of a value range";
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final CountsScope scope;
+    private final Feed ring;
+    private final Runnable onGrowth;
+    private final OperatorHost<CountsMerge> host;
+    private final RecentSlides recent = new RecentSlides();
+    private CountsEntry counts;
+    private long settled = Long.MIN_VALUE;
+    private RangeCalls.Collected lastCollected = new RangeCalls.Collected(Long.MIN_VALUE, Long.MIN_VALUE);
+
+    RingPart(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, Feed ring, Runnable onGrowth) {
+        this.services = services;
+        this.loop = loop;
+        this.scope = new CountsScope(stream.id(), counts.id(), HashRange.ALL);
+        this.counts = counts;
+        this.ring = ring;
+        this.onGrowth = onGrowth;
+        Job job = new Job(counts.id(), WORK, HashRange.ALL, counts.start());
+        this.host = new OperatorHost<>(
+                services.hosting(), loop, loop, job, ring.id().family(), this);
+    }
+
+    long position() {
+        return host.position();
+    }
+
+    RangeCalls.Collected lastCollected() {
+        return lastCollected;
+    }
+
+    List<RangeCalls.BucketCost> recentCosts(int slides) {
+        return recent.costs(position(), slides);
+    }
+
+    /** Takes the boundaries, and the slide up to which they are final, from one control state. */
+    void follow(CountsEntry current, long settledThrough) {
+        if (current.movedAfter() != counts.movedAfter() && current.movedAfter() < lastCollected.slide()) {
+            throw new IllegalStateException(
+                    "the boundaries of " + ring.id() + " moved under slide " + lastCollected.slide());
+        }
+        counts = current;
+        settled = settledThrough;
+    }
+
+    /** Leaves the slides that two peers hold to be copied from them, which costs less, and whose blocks may be gone. */
+    void skipTo(long safe) {
+        long held = ring.log().heldThrough(Math.max(position(), safe));
+        if (held > position()) {
+            host.restartAt(held);
+            ring.repair();
+        }
+        host.update(WORK, Integer.MAX_VALUE);
+        host.wake();
+    }
+
+    void stop() {
+        host.delete();
+    }
+
+    @Override
+    public CountsMerge start(Start start) {
+        return new CountsMerge(recent::add, start);
+    }
+
+    @Override
+    public Inlet open(int edge, Start start, Runnable onInput) {
+        return new ByValueRange(new ClosedInputs(services, loop, scope, onInput));
+    }
+
+    @Override
+    public void emit(Span slides) {
+        ring.append(slides);
+        Milestone.COLLECTED.passed(services.links(), ring.id(), slides.through());
+        lastCollected = new RangeCalls.Collected(
+                slides.through(),
+                counts.layoutAt(slides.through()).orElseThrow().after());
+        onGrowth.run();
+    }
+
+    /** It goes no further than the boundaries are settled, and uses an answer only for the slides whose range it asked for. */
+    private final class ByValueRange implements Inlet {
+        private final ClosedInputs inputs;
+
+        ByValueRange(ClosedInputs inputs) {
+            this.inputs = inputs;
+        }
+
+        @Override
+        public @Nullable Delivery past(long slide) {
+            if (!inputs.follow(slide)) {
+                return null;
+            }
+            CountsEntry.Layout layout = counts.layoutAt(slide + 1).orElseThrow();
+            ValueRange range = layout.values().get(ring.id().part());
+            long through = Math.min(Math.min(settled, layout.through()), inputs.through(range));
+            if (through <= slide) {
+                inputs.pull(range);
+                return null;
+            }
+            List<Delivery.Piece> pieces = new ArrayList<>();
+            inputs.contributions(through)
+                    .forEach((at, branches) -> IntStream.range(0, branches.size())
+                            .forEach(branch -> pieces.add(new Delivery.Piece(at, branch, branches.get(branch)))));
+            return new Delivery(slide, through, pieces);
+        }
+
+        @Override
+        public void close() {
+            inputs.stop();
+        }
+    }
+}

@@ -1,0 +1,288 @@
+package io.surety.dataflow.host;
+
+import java.util.List;
+
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.dataflow.load.Work;
+import io.surety.operators.graph.Operator;
+import io.surety.operators.graph.Start;
+import io.surety.platform.Loop;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.query.graph.History;
+import io.surety.storage.Span;
+import io.surety.storage.block.BlockSource;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator that runs beside a partition and writes a feed. Its replicas write the same bytes, so one that cannot go on
+ * from where it is starts afresh at the slide that its peers are known to hold, and copies what lies between.
+ */
+public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.Producer, Pacer.Producer {
+    /** A restart then replays about a twentieth of what a load would read. */
+    private static final int CHECKPOINTS_PER_WINDOW = 24;
+
+    private final Hosting node;
+    private final Job job;
+    private final LocalBlocks partition;
+    private final Wiring wiring;
+    private final Feed feed;
+    private final Pacer pacer;
+    private final OutputCopier copier;
+    private final CheckpointFile checkpoints;
+    private final OperatorHost<Operator> host;
+    private volatile Duty duty;
+    private long startedAt;
+    private boolean caughtUp;
+    private boolean restoring;
+
+    /** Nothing runs before the first {@link #update}. */
+    public FeedPart(
+            Hosting node, PartLoop loop, FeedId id, Job job, LocalBlocks partition, Wiring wiring, Duty firstDuty) {
+        this.node = node;
+        this.job = job;
+        this.partition = partition;
+        this.wiring = wiring;
+        this.duty = firstDuty;
+        this.pacer = new Pacer(loop, job.ownerId(), this);
+        this.host = new OperatorHost<>(node, loop, pacer::queue, job, claim(), this);
+        // A replica that is slow to answer its copiers passes for stuck, and they would all compute again.
+        Loop feedLoop = loop.forWorkWhile(new Work.Task(job.ownerId()), () -> !duty.lightened());
+        this.feed = node.feeds().open(id, feedLoop, loop.upkeep(), loop.history(), this);
+        this.copier = new OutputCopier(node, feedLoop, id, this);
+        this.checkpoints = CheckpointFile.beside(
+                feed,
+                "operators",
+                node.links().platform(),
+                loop.upkeep(),
+                history().slides() / CHECKPOINTS_PER_WINDOW,
+                saved -> new ByteReader(saved).getSigned());
+        host.keepCheckpointsIn(checkpoints);
+        startAt(resumePoint());
+    }
+
+    public Feed feed() {
+        return feed;
+    }
+
+    public void update(Duty newer) {
+        boolean promoted = duty.pending() && !newer.pending();
+        duty = newer;
+        if (promoted) {
+            host.moveTo(claim());
+        }
+        restoring = !newer.lightened() && (copier.copying() || (restoring && !caughtUp));
+        copier.update(newer.lightened(), newer.stores(), finished() ? List.of() : newer.copiesFrom());
+        if (copier.copying()) {
+            startAt(Math.max(position(), resumePoint()));
+        }
+        pacer.review();
+        host.update(job.work(), newer.pending() ? Integer.MIN_VALUE : newer.priority());
+        wake();
+    }
+
+    /** For when the partition's key table has been replaced. */
+    public void restart() {
+        startAt(resumePoint());
+        wake();
+    }
+
+    /** A restart from the checkpoint must expire the blocks that it counts, until it is too old to be of use. */
+    public long blocksKeptAfter() {
+        long saved = Math.min(position(), checkpoints.slide());
+        return finished()
+                        || wiring.local() == null
+                        || position() - saved > history().slides() / 2
+                ? blocksNeededAfter()
+                : history().readsAfter(saved);
+    }
+
+    public @Nullable String shortage() {
+        return duty.pending() || finished() ? null : host.shortage();
+    }
+
+    /** Why this replica is not yet current, or null. */
+    public @Nullable String waitingFor(String name) {
+        if (duty.pending()) {
+            return null;
+        }
+        if (copier.copying() || host.isStopped()) {
+            return feed.waitingFor();
+        }
+        // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
+        boolean held = position() >= partition.closedThrough() && partition.isCurrent();
+        caughtUp |= finished()
+                || host.edges().filter(edges -> held || edges.endAt(position())).isPresent();
+        return caughtUp ? feed.waitingFor() : "loading the window of " + name + " at " + feed.id();
+    }
+
+    public void delete() {
+        host.delete();
+        copier.stop();
+        feed.delete();
+    }
+
+    @Override
+    public void wake() {
+        if (!copier.copying()) {
+            host.wake();
+        }
+    }
+
+    @Override
+    public long position() {
+        return host.position();
+    }
+
+    @Override
+    public boolean caughtUp() {
+        return caughtUp;
+    }
+
+    @Override
+    public void copied(Span copy) {
+        startAt(copy.through());
+        feed.append(copy);
+    }
+
+    @Override
+    public long writtenThrough() {
+        // A task can start after the last slide of a partition that is being split.
+        return Math.min(position(), duty.through());
+    }
+
+    /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
+    @Override
+    public boolean isSpare() {
+        return duty.pending() || ((restoring || duty.inTransit()) && !caughtUp);
+    }
+
+    @Override
+    public boolean isLoading() {
+        return position() == startedAt;
+    }
+
+    /** The work that no reader waits for gives way, but not so far as to fall behind. */
+    @Override
+    public boolean standsBy() {
+        boolean awaited =
+                duty.first() && host.running().map(Operator::isAwaited).orElse(true);
+        return !awaited && partition.closedThrough() <= position() + 1;
+    }
+
+    @Override
+    public Operator start(Start start) {
+        return wiring.operator().apply(start);
+    }
+
+    @Override
+    public Inlet open(int edge, Start start, Runnable onInput) {
+        return wiring.inlets().open(edge, start, onInput);
+    }
+
+    @Override
+    public BlockSource blocks() {
+        return partition.blocks();
+    }
+
+    @Override
+    public long closedThrough() {
+        return partition.closedThrough();
+    }
+
+    @Override
+    public void emit(Span slides) {
+        caughtUp = caughtUp
+                || (slides.through() == partition.closedThrough()
+                        && !host.edges().orElseThrow().allReachPast(slides.through()));
+        feed.append(slides);
+        Milestone.ROWS_MADE.passed(node.links(), feed.id(), slides.through());
+    }
+
+    @Override
+    public boolean mayRun() {
+        if (copier.copying()) {
+            return false;
+        }
+        if (finished()) {
+            host.restartAt(position());
+            return false;
+        }
+        if (peersAreAhead()
+                && (keysMayBeRecycled()
+                        || host.edges().filter(Edges::areBelowAFloor).isPresent())) {
+            startAt(resumePoint());
+        }
+        if (olderBlocks().orElse(Long.MAX_VALUE) < partition.floor()) {
+            restart();
+            host.ignoreCheckpoint();
+        }
+        // If so, this node's marks are older than its partition. Newer ones will wake this, and move it on.
+        return !keysMayBeRecycled();
+    }
+
+    /** A hole above the floor is being repaired, and the repair wakes this again. */
+    @Override
+    public void metHole() {
+        if (peersAreAhead()) {
+            restart();
+        } else if (olderBlocks().isPresent()) {
+            restart();
+            host.ignoreCheckpoint();
+        }
+    }
+
+    @Override
+    public void stopped() {
+        startAt(resumePoint());
+    }
+
+    private OptionalLong olderBlocks() {
+        return host.running().map(Operator::readsOlderBlocksAfter).orElseGet(OptionalLong::empty);
+    }
+
+    private boolean peersAreAhead() {
+        Mark mark = node.directory().mark(feed.id());
+        return mark != null && position() < mark.safe();
+    }
+
+    private boolean keysMayBeRecycled() {
+        return Math.max(partition.origin(), blocksNeededAfter()) < partition.floor();
+    }
+
+    /** The first slide follows no other, and the blocks of the window before it may be gone. */
+    private long blocksNeededAfter() {
+        return finished() || wiring.local() == null
+                ? Long.MAX_VALUE
+                : Math.min(position(), history().readsAfter(Math.max(position(), job.first() + 1)));
+    }
+
+    private History history() {
+        return Objects.requireNonNullElse(wiring.local(), History.NONE);
+    }
+
+    /** Whether the partition was split, and has made all the slides that are its to make. */
+    private boolean finished() {
+        return position() >= duty.through();
+    }
+
+    private long resumePoint() {
+        Mark mark = node.directory().mark(feed.id());
+        return feed.log().heldThrough(mark == null ? job.first() : mark.safe());
+    }
+
+    /** A child that is being prepared has a claim of its own, which gives way to all that is running. */
+    private String claim() {
+        return job.ownerId() + (duty.pending() ? " pending" : "");
+    }
+
+    private void startAt(long slide) {
+        host.restartAt(slide);
+        startedAt = slide;
+        caughtUp = false;
+    }
+}

@@ -1,0 +1,19 @@
+package io.surety.dataflow.host;
+
+import io.surety.storage.block.BlockSource;
+
+/** The replica of a partition that operators run beside, on its loop. */
+public interface LocalBlocks {
+    BlockSource blocks();
+
+    /** The slide that its blocks start after. */
+    long origin();
+
+    long closedThrough();
+
+    /** Key ids in blocks up to this slide may have been given to other keys. */
+    long floor();
+
+    /** Whether it has all that its group has committed. */
+    boolean isCurrent();
+}

@@ -1,0 +1,2 @@
+/** The life cycle that every operator shares. Start at OperatorHost. */
+package io.surety.dataflow.host;
