@@ -5,6 +5,7 @@ import io.surety.control.ControlView;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
@@ -15,12 +16,15 @@ import io.surety.mesh.Links;
 import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Takes a {@link Cut} without stopping the cluster. The control group goes first, so the partitions' snapshots have the input
@@ -69,12 +73,17 @@ public record Cutter(Links links, ControlView control, long clusterId) {
                         .toList());
     }
 
+    /** A stream follows those that are derived from it, or it might still have a slide open that they had taken in. */
     private CompletableFuture<List<Cut.OfPartition>> capturePartitions(ClusterMap map, Cut.Order order) {
-        return Async.all(
-                        loop(),
-                        map.startedStreams().stream()
-                                .map(stream -> capture(stream, order))
-                                .toList())
+        NavigableMap<Integer, List<StreamEntry>> byDepth = map.startedStreams().stream()
+                .collect(Collectors.groupingBy(
+                        stream -> new Graph(map).streamsBehind(stream).size(), TreeMap::new, Collectors.toList()));
+        List<CompletableFuture<List<Cut.OfPartition>>> captures = new ArrayList<>();
+        for (List<StreamEntry> streams : byDepth.descendingMap().values()) {
+            CompletableFuture<?> derived = Async.all(loop(), List.copyOf(captures));
+            streams.forEach(stream -> captures.add(Async.then(loop(), derived, _ -> capture(stream, order))));
+        }
+        return Async.all(loop(), captures)
                 .thenApply(streams -> streams.stream().flatMap(List::stream).toList());
     }
 

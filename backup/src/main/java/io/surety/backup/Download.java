@@ -114,7 +114,7 @@ final class Download {
                 case BLOCKS -> Objects.requireNonNull(closed.get(feed));
                 case GLOBALS, RESULTS -> cut.control().decidedThrough(feed);
                 // Later ones are computed again, as at a node that restarts.
-                case COUNTS, ROWS -> mark.safe();
+                case COUNTS, ROWS, VERTEX -> mark.safe();
             };
             planLog(BackupSteps.SLIDES, feed, FeedPaths.log(feed), mark.floor(), through);
         }
@@ -188,8 +188,8 @@ final class Download {
     private String partOf(FeedId feed) {
         return switch (feed.kind()) {
             case BLOCKS, COUNTS -> feed.toString();
-            case ROWS ->
-                FeedId.blocks(state.map().task(feed.owner()).orElseThrow().streamId(), feed.part())
+            case ROWS, VERTEX ->
+                FeedId.blocks(state.map().streamOf(feed).orElseThrow().id(), feed.part())
                         .toString();
             case GLOBALS, RESULTS -> Part.CONTROL;
         };

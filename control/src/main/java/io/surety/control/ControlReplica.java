@@ -73,7 +73,7 @@ public final class ControlReplica {
         this.rootsFactory = rootsFactory;
         this.view = view;
         this.watchers = new Waiters(loop);
-        this.held = new HeldSlides(links.platform().clock());
+        this.held = new HeldSlides(links.platform().clock(), () -> state().map());
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
         this.group = links.consensus()
                 .open(

@@ -2,6 +2,7 @@ package io.surety.control;
 
 import io.surety.api.ClusterStatus;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Seconds;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.ingest.Hold;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +47,11 @@ public final class HeldSlides {
     private record Heard(Hold hold, long since, long atMs, boolean ended) {}
 
     private final Clock clock;
+    private final Supplier<ClusterMap> currentMap;
     private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
 
-    HeldSlides(Clock clock) {
+    HeldSlides(Clock clock, Supplier<ClusterMap> currentMap) {
+        this.currentMap = currentMap;
         this.clock = clock;
     }
 
@@ -69,6 +74,9 @@ public final class HeldSlides {
 
     /** The share of the key hash space whose partitions hold this slide or an earlier one. */
     public double shareHeld(StreamEntry stream, long slide) {
+        if (stream.derived()) {
+            return holds(stream.id(), slide) ? 1 : 0;
+        }
         SortedMap<Integer, Heard> heard = byStream.get(stream.id());
         long width = heard == null
                 ? 0
@@ -137,11 +145,20 @@ public final class HeldSlides {
                 + (hold.owing() > 0 ? "the keys that owe it (" + hold.owing() + ")" : "the rest of its backlog");
     }
 
+    /** A derived stream waits for the holds of every stream that it is made from. */
     private List<Heard> heardWithin(long ageMs, long streamId) {
-        SortedMap<Integer, Heard> heard = byStream.get(streamId);
-        return heard == null
-                ? List.of()
-                : heard.values().stream().filter(each -> isWithin(ageMs, each)).toList();
+        if (byStream.isEmpty()) {
+            return List.of();
+        }
+        Graph graph = new Graph(currentMap.get());
+        Stream<Long> behind = graph.map().stream(streamId).stream()
+                .flatMap(stream -> graph.streamsBehind(stream).stream())
+                .map(StreamEntry::id);
+        return Stream.concat(Stream.of(streamId), behind)
+                .flatMap(id -> Stream.ofNullable(byStream.get(id)))
+                .flatMap(heard -> heard.values().stream())
+                .filter(each -> isWithin(ageMs, each))
+                .toList();
     }
 
     private boolean isWithin(long ageMs, Heard heard) {

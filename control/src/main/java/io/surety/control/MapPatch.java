@@ -78,6 +78,7 @@ record MapPatch(
                         .map(stream -> stream.withLayout(partitionsByStream.apply(stream.id()), stream.counts()))
                         .toList(),
                 tasks,
+                map.vertices(),
                 map.stopped(),
                 map.pushedBack(),
                 map.history(),

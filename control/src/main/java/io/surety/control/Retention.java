@@ -31,6 +31,19 @@ final class Retention {
         Backups.releaseAbandoned(draft);
         ClusterMap map = draft.map();
         for (StreamEntry stream : map.startedStreams()) {
+            outputsBeside(map, stream)
+                    .forEach(output ->
+                            draft.advanceMark(output, Long.MIN_VALUE, survey.safeThrough(output, stream.partitions())));
+        }
+        EdgeNeeds edges = new EdgeNeeds(draft, survey);
+        for (StreamEntry stream : map.startedStreams()) {
+            for (FeedId output : outputsBeside(map, stream)) {
+                long needed = Math.clamp(
+                        edges.after(output),
+                        Long.MIN_VALUE + MARGIN_SLIDES,
+                        draft.markOf(output).safe());
+                draft.advanceMark(output, needed - MARGIN_SLIDES, Long.MIN_VALUE);
+            }
             long blocksFloor = stream.timetable().forgottenThrough(draft.clockMs(stream));
             // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
             blocksFloor = Math.min(
@@ -38,10 +51,10 @@ final class Retention {
                     Math.max(
                             Long.MIN_VALUE + MARGIN_SLIDES,
                             survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions())));
-            List<TaskEntry> tasks = map.tasksOf(stream.id());
-            for (TaskEntry task : tasks) {
-                blocksFloor = Math.min(
-                        blocksFloor, advanceTask(draft, survey, machine, stream, task, recorder.needsAfter(task)));
+            blocksFloor = Math.min(blocksFloor, edges.after(FeedId.blocks(stream.id(), 0)));
+            for (TaskEntry task : map.tasksOf(stream.id())) {
+                long needed = Math.min(recorder.needsAfter(task), edges.after(FeedId.results(task.id())));
+                blocksFloor = Math.min(blocksFloor, advanceTask(draft, survey, machine, stream, task, needed));
             }
             for (PartitionEntry partition : stream.partitions()) {
                 if (partition.parent() != null
@@ -69,6 +82,12 @@ final class Retention {
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
             forgetTerms(draft, survey, stream);
         }
+    }
+
+    private static List<FeedId> outputsBeside(ClusterMap map, StreamEntry stream) {
+        return map.verticesBeside(stream.id()).stream()
+                .map(vertex -> FeedId.vertex(vertex.id(), 0))
+                .toList();
     }
 
     /** Terms are needed while one of their slides may be open, resent, or in a window whose estimate they bound. */

@@ -181,11 +181,14 @@ final class Splitter {
         if (survey.safeThrough(FeedId.blocks(stream.id(), child.number())) < parent.rowsAfter()) {
             return false;
         }
-        Stream<FeedId> rows = map.tasksOf(stream.id()).stream()
-                .filter(task -> task.plan().keyed() != null && !map.stopped().containsKey(task.id()))
-                .map(task -> FeedId.rows(task.id(), child.number()));
+        Stream<FeedId> outputs = Stream.concat(
+                map.verticesBeside(stream.id()).stream().map(vertex -> FeedId.vertex(vertex.id(), child.number())),
+                map.tasksOf(stream.id()).stream()
+                        .filter(task ->
+                                task.plan().keyed() != null && !map.stopped().containsKey(task.id()))
+                        .map(task -> FeedId.rows(task.id(), child.number())));
         return !stream.definition().wallClock()
-                || Stream.concat(Stream.of(FeedId.blocks(stream.id(), child.number())), rows)
+                || Stream.concat(Stream.of(FeedId.blocks(stream.id(), child.number())), outputs)
                         .allMatch(feed -> {
                             long ahead = survey.safeThrough(new FeedId(feed.kind(), feed.owner(), parent.number()));
                             return ahead != Long.MIN_VALUE && survey.safeThrough(feed) >= ahead - MAX_TRAILING_SLIDES;

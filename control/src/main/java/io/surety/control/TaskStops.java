@@ -3,9 +3,11 @@ package io.surety.control;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
+import io.surety.control.catalog.VertexEntry;
 import io.surety.dataflow.feed.FeedId;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,7 +36,7 @@ final class TaskStops {
                     draft.setStop(task.id(), null);
                     draft.record("resumed task " + task.name(), "a later try got further");
                 } else if (stop == null && Objects.equals(waitingAfter.get(task.id()), decided)) {
-                    causeFor(stream, task, causes).ifPresent(cause -> {
+                    causeFor(map, stream, task, causes).ifPresent(cause -> {
                         draft.setStop(task.id(), new TaskStop(decided, cause));
                         draft.record("stopped task " + task.name(), cause);
                     });
@@ -44,10 +46,12 @@ final class TaskStops {
         waitingAfter = waiting;
     }
 
-    private static Optional<String> causeFor(StreamEntry stream, TaskEntry task, Map<Long, String> causes) {
+    private static Optional<String> causeFor(
+            ClusterMap map, StreamEntry stream, TaskEntry task, Map<Long, String> causes) {
         Stream<Long> counts = GlobalWindow.allOf(task.plan()).stream()
                 .map(window -> stream.countsOf(task, window.measure()).id());
-        return Stream.concat(Stream.of(task.id()), counts)
+        Stream<Long> vertices = new Graph(map).verticesOf(task).stream().map(VertexEntry::id);
+        return Stream.concat(Stream.of(task.id()), Stream.concat(counts, vertices))
                 .flatMap(owner -> Stream.ofNullable(causes.get(owner)))
                 .findFirst();
     }

@@ -447,12 +447,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void takeIn(Extract extract) {
-        if (extract.after() == store.closedThrough() && extract.skipped() == imported()) {
+        // A derived stream's partition may have been fenced since its leader proposed this.
+        boolean own = extract.after() < tenure.through() && extract.through() <= tenure.through();
+        if (own && extract.after() == store.closedThrough() && extract.skipped() == imported()) {
             if (table != null) {
                 table.takeIn(extract, store);
             } else {
                 extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
             }
+
             close(extract.through());
             judge.recount();
         }

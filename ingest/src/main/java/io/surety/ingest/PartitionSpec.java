@@ -9,7 +9,7 @@ import io.surety.protocol.StreamSchema;
  * @param schema as it was when the stream started, since the log holds every later timing
  * @param origin the slide that its blocks start after
  * @param streamOrigin the slide up to which the stream has no readings
- * @param child whether it was split from another, and so starts by importing that one's slides
+ * @param child whether it imports its slides until it inherits: from the one that it was split from, or for good from a vertex
  */
 public record PartitionSpec(
         StreamSchema schema, int partition, HashRange keys, long origin, long streamOrigin, boolean child) {

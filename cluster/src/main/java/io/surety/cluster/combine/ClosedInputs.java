@@ -4,10 +4,8 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.tree.Branch;
 import io.surety.control.catalog.PartitionEntry;
-import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
-import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Rpc;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;
@@ -129,7 +127,7 @@ public final class ClosedInputs {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         PartitionCalls.CountsRequest request = scope.request(branch, range, after);
-        long patienceMs = patienceMs(branch);
+        long patienceMs = services.patienceMs(scope.streamId(), after + 1, (branch.height() + 1) * DUE_MS_PER_LEVEL);
         if (!branch.isLeaf()) {
             return rpc.askAny(
                     hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));
@@ -138,16 +136,5 @@ public final class ClosedInputs {
         List<String> nearest = services.control().nearest(scope.hostOf(branch));
         boolean computesHere = nearest.indexOf(services.links().self()) == 0;
         return rpc.askInTurn(computesHere ? nearest : hosts, patienceMs, PartitionCalls.COUNTS, request);
-    }
-
-    /** Among hundreds of nodes one is always slow, so a second replica is asked as soon as a slide is overdue. */
-    private long patienceMs(Branch branch) {
-        long nowMs = services.links().clock().nowMs();
-        return services.control().map().stream(scope.streamId())
-                .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
-                .map(stream ->
-                        stream.timetable().closesAtMs(after + 1) + (branch.height() + 1) * DUE_MS_PER_LEVEL - nowMs)
-                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
-                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }
 }

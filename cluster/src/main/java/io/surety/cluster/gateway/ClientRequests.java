@@ -161,6 +161,9 @@ public final class ClientRequests {
 
     public CompletableFuture<StreamRoute> route(String name) {
         return Async.map(loop, findStream(name), stream -> {
+            if (stream.derived()) {
+                throw notFound("stream " + name);
+            }
             List<NodeAddress> nodes = control.confirmedNodes();
             Map<String, String> ingestById =
                     nodes.stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::ingest));
@@ -214,6 +217,9 @@ public final class ClientRequests {
                     ErrorCode.CONFLICT,
                     "the manual clock of " + stream.name() + " has not started; set it with POST /v1/streams/"
                             + stream.name() + "/clock");
+        }
+        if (stream.derived()) {
+            throw notFound("such stream");
         }
         if (partition < 0) {
             throw new SuretyException(

@@ -5,6 +5,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.protocol.Sighting;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The streams of a control state, for the node's servers. */
 record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment earliestArrival)
@@ -17,6 +18,7 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment 
     @Override
     public List<Stream> streams() {
         return now.state().map().streams().stream()
+                .filter(stream -> !stream.derived())
                 .map(stream -> new Stream(stream.id(), stream.definition()))
                 .toList();
     }

@@ -69,6 +69,13 @@ final class ReplicaCalls {
         });
         rpc.serve(PartitionCalls.NEXT_ROWS, this::nextRows);
         rpc.serve(
+                PartitionCalls.SHARE,
+                request -> on(
+                        request.blocks(),
+                        at(new Work.Task(request.vertexId())),
+                        PartitionHost.class,
+                        host -> host.share(request)));
+        rpc.serve(
                 RangeCalls.OVERLAY,
                 request -> forEstimate(
                         request.window().ring(),

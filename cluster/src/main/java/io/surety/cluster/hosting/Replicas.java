@@ -106,6 +106,7 @@ public final class Replicas {
                 }
             }
         }
+        map.vertices().forEach(vertex -> byWork.put(new Work.Task(vertex.id()), vertex.priority()));
         return new Priorities(byWork);
     }
 

@@ -5,6 +5,7 @@ import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.services.RefusalCalls;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.dataflow.load.BackgroundPace;
@@ -48,6 +49,10 @@ final class Handover {
     private final NodeServices services;
     private final PartLoop loop;
     private final long streamId;
+
+    /** A derived stream's partition never takes readings from clients. */
+    private final boolean inherits;
+
     private final Partition partition;
     private final Set<Step> running = new HashSet<>();
 
@@ -56,10 +61,11 @@ final class Handover {
     private boolean polling;
     private boolean stopped;
 
-    Handover(NodeServices services, PartLoop loop, long streamId, PartitionEntry entry, Partition partition) {
+    Handover(NodeServices services, PartLoop loop, StreamEntry stream, PartitionEntry entry, Partition partition) {
         this.services = services;
         this.loop = loop;
-        this.streamId = streamId;
+        this.streamId = stream.id();
+        this.inherits = !stream.derived();
         this.entry = entry;
         this.partition = partition;
         this.firstImportAtMs = nowMs() + START_GAP_MS * (1 + entry.number() % START_TURNS);
@@ -110,7 +116,7 @@ final class Handover {
     }
 
     private boolean mustInherit() {
-        return entry.after() < partition.ownsAfter();
+        return inherits && entry.after() < partition.ownsAfter();
     }
 
     private boolean mustReport() {

@@ -28,6 +28,7 @@ import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.StreamDefinition;
 import io.surety.storage.Span;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final BlockCounter counter;
     private final HeadStart headStart;
     private final Handover handover;
+    private final @Nullable Deriver deriver;
     private final Arrival arrival;
     private final PartitionOperators operators;
     private volatile Weight weight = Weight.NONE;
@@ -93,7 +95,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
         this.operators = new PartitionOperators(services, loop, new LocalPartition(partition, stream.originOf(entry)));
         this.headStart = new HeadStart(loop, context, partition, counter);
-        this.handover = new Handover(services, loop, stream.id(), entry, partition);
+        this.handover = new Handover(services, loop, stream, entry, partition);
+        StreamDefinition.Derivation derivation = stream.definition().derivation();
+        this.deriver = derivation == null ? null : new Deriver(services, loop, partition, entry, derivation.vertex());
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, batches::call, send -> {
@@ -166,6 +170,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         computes = entry.placement().computes(services.links().self());
         handover.update(entry);
+        if (deriver != null) {
+            deriver.update(entry);
+        }
         arrival.update(entry);
         operators.update(state.map(), stream.id(), entry);
     }
@@ -199,6 +206,13 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return operators.task(request.taskId()).follow(request.after(), request.limit());
     }
 
+    public CompletableFuture<Span> share(PartitionCalls.ShareRequest request) {
+        return operators
+                .vertex(request.vertexId())
+                .share(request.keys(), request.after())
+                .thenApply(Feed::withoutLargeValues);
+    }
+
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
         return handover.extract(counter, request);
     }
@@ -230,6 +244,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
             headStart.plan();
         }
         handover.wake();
+        if (deriver != null) {
+            deriver.wake();
+        }
         operators.parts().forEach(FeedPart::wake);
         weigh();
     }
@@ -360,6 +377,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         deleted = true;
         headStart.stop();
         handover.stop();
+        if (deriver != null) {
+            deriver.stop();
+        }
         partition.stop();
         context.close();
         operators.delete();

@@ -1,16 +1,17 @@
 package io.surety.cluster.partition;
 
-import java.util.List;
-
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.catalog.VertexEntry;
 import io.surety.dataflow.host.Duty;
 import io.surety.dataflow.host.FeedPart;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.protocol.SuretyException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +26,7 @@ final class PartitionOperators {
     private final PartLoop loop;
     private final LocalPartition local;
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
+    private final Map<Long, VertexPart> vertices = new TreeMap<>();
 
     PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local) {
         this.services = services;
@@ -33,6 +35,7 @@ final class PartitionOperators {
     }
 
     void update(ClusterMap map, long streamId, PartitionEntry entry) {
+        updateVertices(map, streamId, entry);
         Set<Long> unwanted = new TreeSet<>(tasks.keySet());
         for (TaskEntry task : map.tasksOf(streamId)) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade()) {
@@ -47,24 +50,59 @@ final class PartitionOperators {
     }
 
     Stream<FeedPart> parts() {
-        return tasks.values().stream().map(TaskPart::part);
+        return Stream.concat(
+                vertices.values().stream().map(VertexPart::part),
+                tasks.values().stream().map(TaskPart::part));
     }
 
     TaskPart task(long id) {
-        TaskPart task = tasks.get(id);
-        if (task == null) {
-            throw SuretyException.unavailable("task " + id + " is not known here");
-        }
-        return task;
+        return known(tasks, "task ", id);
+    }
+
+    VertexPart vertex(long id) {
+        return known(vertices, "vertex ", id);
     }
 
     Stream<@Nullable String> waitingFor() {
-        return tasks.values().stream().map(TaskPart::waitingFor);
+        return Stream.concat(
+                vertices.values().stream().map(VertexPart::waitingFor),
+                tasks.values().stream().map(TaskPart::waitingFor));
     }
 
     void delete() {
         parts().forEach(FeedPart::delete);
         tasks.clear();
+        vertices.clear();
+    }
+
+    private void updateVertices(ClusterMap map, long streamId, PartitionEntry entry) {
+        Set<Long> unwanted = new TreeSet<>(vertices.keySet());
+        for (VertexEntry vertex : map.verticesBeside(streamId)) {
+            unwanted.remove(vertex.id());
+            Duty duty = dutyOf(entry, vertex.priority(), isLightened(map, vertex));
+            vertices.computeIfAbsent(
+                            vertex.id(), _ -> new VertexPart(services, loop, local, entry, vertex, duty, this::vertex))
+                    .part()
+                    .update(duty);
+        }
+        unwanted.forEach(
+                id -> Objects.requireNonNull(vertices.remove(id)).part().delete());
+    }
+
+    /** A vertex gives up its spare replicas once every task that needs it has. */
+    private static boolean isLightened(ClusterMap map, VertexEntry vertex) {
+        return !map.overload().lightened().isEmpty()
+                && new Graph(map)
+                        .readersOf(vertex.vertex().asSource()).stream()
+                                .allMatch(task -> map.overload().lightens(task.id()));
+    }
+
+    private static <T> T known(Map<Long, T> parts, String kind, long id) {
+        T part = parts.get(id);
+        if (part == null) {
+            throw SuretyException.unavailable(kind + id + " is not known here");
+        }
+        return part;
     }
 
     private Duty dutyOf(PartitionEntry entry, int priority, boolean lightened) {
@@ -74,8 +112,17 @@ final class PartitionOperators {
         boolean alwaysComputes =
                 self.equals(first) || self.equals(placement.destination().getFirst());
         boolean stores = !placement.computes(self);
-// Readers wait at the first replica, so one that stores turns to the others before it.
-List<String> sources = stores ? placement.computing().reversed() : lightened && !alwaysComputes ? List.of(first) : List.of();
-return new Duty(priority, entry.through(), entry.pending(), placement.inTransitAt(self), self.equals(first), lightened, stores, sources);
+        // Readers wait at the first replica, so one that stores turns to the others before it.
+        List<String> sources =
+                stores ? placement.computing().reversed() : lightened && !alwaysComputes ? List.of(first) : List.of();
+        return new Duty(
+                priority,
+                entry.through(),
+                entry.pending(),
+                placement.inTransitAt(self),
+                self.equals(first),
+                lightened,
+                stores,
+                sources);
     }
 }

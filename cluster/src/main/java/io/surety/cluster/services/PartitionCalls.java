@@ -50,6 +50,9 @@ public final class PartitionCalls {
     public record ExtractRequest(
             FeedId blocks, HashRange keys, long after, int skipped, int mostBytes, boolean withBase) {}
 
+    /** Asks for the rows of some keys in a vertex's slides past {@code after}. */
+    public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after) {}
+
     /** A client's batch. */
     public record Send(Stamp stamp, byte[] batch) {}
 
@@ -146,6 +149,24 @@ public final class PartitionCalls {
     /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
     public static final Method<RowsRequest, Span> NEXT_ROWS =
             new Method<>("partition.next-rows", Network.Lane.URGENT, ROWS_REACHED.request(), Codec.SPAN);
+
+    /** It gives no slide if the next one's rows are too large for a message. */
+    public static final Method<ShareRequest, Span> SHARE = new Method<>(
+            "partition.share",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.vertexId)
+                            .putVarint(request.keys.from())
+                            .putVarint(request.keys.to())
+                            .putSigned(request.after),
+                    in -> new ShareRequest(
+                            FeedId.read(in),
+                            in.getVarint(),
+                            new HashRange(in.getVarint(), in.getVarint()),
+                            in.getSigned())),
+            Codec.SPAN);
 
     private PartitionCalls() {}
 }

@@ -2,7 +2,6 @@ package io.surety.control.catalog;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.query.plan.QueryPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -47,13 +46,7 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
         boolean touches(TaskEntry task, long windowEnd) {
             return task.streamId() == streamId
                     && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
-                    && windowEnd - longestWindowSeconds(task.plan()) < to;
-        }
-
-        private static long longestWindowSeconds(QueryPlan plan) {
-            return GlobalWindow.allOf(plan).stream()
-                    .mapToLong(GlobalWindow::seconds)
-                    .reduce(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), Math::max);
+                    && windowEnd - GlobalWindow.longestSeconds(task.plan()) < to;
         }
     }
 

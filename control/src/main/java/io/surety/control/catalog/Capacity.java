@@ -3,10 +3,12 @@ package io.surety.control.catalog;
 import io.surety.api.NodeAddress;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Vertex;
 import io.surety.query.manifest.CatalogSize;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.Measure;
 import java.util.List;
 import java.util.Map;
@@ -153,20 +155,25 @@ final class Capacity {
     /** Counts the partitions that splits have yet to make, and some more counts, by the name of their stream. */
     private static Share shareOf(
             ClusterMap map, Manifest catalog, List<NodeAddress> nodes, Map<String, List<Measure>> moreCounts) {
+        Manifest whole = catalog.withInner();
+        List<Vertex> vertices = Upstream.of(catalog.tasks()).vertices();
         long allPartitions = 0;
         long feeds = 0;
         long bytes = 0;
-        for (StreamDefinition stream : catalog.streams()) {
+        for (StreamDefinition stream : whole.streams()) {
             long partitions = Math.max(
                     stream.partitions(),
                     map.stream(stream.name())
                             .map(placed -> placed.currentPartitions().size())
                             .orElse(stream.partitions() > 0 ? 0 : Placer.partitionCount(nodes.size())));
-            List<TaskDefinition> tasks = catalog.tasks().stream()
+            List<TaskDefinition> tasks = whole.tasks().stream()
                     .filter(task -> task.stream().equals(stream.name()))
                     .toList();
             long keyed =
-                    tasks.stream().filter(task -> task.plan().keyed() != null).count();
+                    tasks.stream().filter(task -> task.plan().keyed() != null).count()
+                            + vertices.stream()
+                                    .filter(vertex -> vertex.beside().equals(stream.name()))
+                                    .count();
             long ranges = rangesOf(map, stream.name(), tasks, moreCounts.getOrDefault(stream.name(), List.of()));
             allPartitions += partitions;
             feeds += partitions * (1 + keyed) + ranges;
@@ -198,6 +205,6 @@ final class Capacity {
     }
 
     private static long bytesOf(ClusterMap map) {
-        return CatalogSize.bytesOf(List.of(map.streams(), map.tasks()), Long.MAX_VALUE);
+        return CatalogSize.bytesOf(List.of(map.streams(), map.tasks(), map.vertices()), Long.MAX_VALUE);
     }
 }

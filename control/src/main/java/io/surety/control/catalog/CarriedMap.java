@@ -32,8 +32,11 @@ public final class CarriedMap {
         draft.skipVersionsThrough(newest.version());
         if (missed) {
             for (StreamEntry stream : map.startedStreams()) {
-                stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
-                leaveSpentSlides(draft, stream);
+                // A derived stream goes with its last task.
+                if (draft.map().stream(stream.id()).isPresent()) {
+                    stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
+                    leaveSpentSlides(draft, stream);
+                }
             }
         }
         return draft;
@@ -50,6 +53,11 @@ public final class CarriedMap {
             for (TaskEntry task : newest.map().tasksOf(stream.id())) {
                 List.of(FeedId.globals(task.id()), FeedId.results(task.id()), FeedId.rows(task.id(), 0))
                         .forEach(feed -> marks.put(feed.family(), new Mark(task.start(), task.start())));
+            }
+        }
+        for (VertexEntry vertex : newest.map().vertices()) {
+            if (vertex.start() != null) {
+                marks.put(FeedId.vertex(vertex.id(), 0).family(), new Mark(vertex.start(), vertex.start()));
             }
         }
         marks.putAll(logged.marks());

@@ -7,9 +7,11 @@ import io.surety.ingest.Timing;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,11 +44,33 @@ public final class CatalogEdits {
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();
+        Upstream inner = Upstream.of(manifest.tasks().stream()
+                .filter(task -> before.task(task.name()).isEmpty())
+                .toList());
+        InnerEdits.applyStreams(draft, inner);
         List<Applied.Change> tasks = manifest.tasks().stream()
                 .map(task -> applyTask(draft, manifest, task))
                 .toList();
-        Capacity.requireRoomInMap(before, draft.map());
-        return new Applied(streams, tasks);
+        inner.tasks().stream()
+                .filter(task -> before.task(task.name()).isEmpty())
+                .forEach(task -> applyTask(draft, manifest, task));
+        InnerEdits.addVertices(draft, inner.vertices());
+        VertexStarts.startReady(draft);
+        InnerEdits.settle(draft);
+        ClusterMap after = draft.map();
+        Capacity.requireRoomInMap(before, after);
+        return new Applied(
+                streams,
+                tasks.stream().map(change -> withFirstResult(after, change)).toList());
+    }
+
+    private static Applied.Change withFirstResult(ClusterMap map, Applied.Change change) {
+        return change.action().equals("created")
+                ? new Applied.Change(
+                        change.name(),
+                        change.action(),
+                        map.task(change.name()).orElseThrow().first())
+                : change;
     }
 
     /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
@@ -54,7 +78,18 @@ public final class CatalogEdits {
         draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
 
+    /** With the tasks that read it, unless it has gone with another already. */
     static void deleteTask(Draft draft, TaskEntry task, String cause) {
+        List<TaskEntry> gone = new ArrayList<>(new Graph(draft.map()).readersOf(Source.task(task.name())));
+        draft.map().task(task.id()).ifPresent(gone::add);
+        for (TaskEntry each : gone) {
+            removeTask(draft, each);
+            draft.record("deleted task " + each.name(), cause);
+        }
+        InnerEdits.settle(draft);
+    }
+
+    static void removeTask(Draft draft, TaskEntry task) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         draft.removeTask(task.id());
         ClusterMap without = draft.map();
@@ -62,16 +97,10 @@ public final class CatalogEdits {
                 .filter(counts -> !without.readersOf(stream.id(), counts).isEmpty())
                 .toList();
         draft.put(stream.withLayout(stream.partitions(), stillUsed));
-        draft.record("deleted task " + task.name(), cause);
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {
-        List<String> readers =
-                draft.map().tasksOf(stream.id()).stream().map(TaskEntry::name).toList();
-        if (!readers.isEmpty()) {
-            throw conflict(
-                    "stream " + stream.name() + " is read by " + String.join(", ", readers) + "; delete those first");
-        }
+        InnerEdits.requireUnread(draft, Source.stream(stream.name()));
         draft.removeStream(stream.id());
         draft.record("deleted stream " + stream.name(), "requested");
     }
@@ -102,7 +131,7 @@ public final class CatalogEdits {
                         task.resultAfter(task.earlierContracts().getLast().through()));
     }
 
-    private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
+    static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
         StreamEntry stream = draft.map().stream(wanted.name()).orElse(null);
         String action = stream == null ? "created" : "updated";
         Long fromSlide = null;
@@ -135,7 +164,7 @@ public final class CatalogEdits {
             }
         }
         draft.put(stream);
-        if (stream.start() == null && wanted.wallClock()) {
+        if (stream.start() == null && wanted.wallClock() && !stream.derived()) {
             fromSlide = Starts.startStream(draft, stream);
         }
         return new Applied.Change(wanted.name(), action, fromSlide);
@@ -188,15 +217,15 @@ public final class CatalogEdits {
 
     /** The plan that a manifest was compiled with may have been upgraded since. */
     private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
-        return task.definition().sql().equals(wanted.sql()) ? wanted.withPlan(task.plan()) : wanted;
+        TaskDefinition running = task.definition();
+        return running.sql().equals(wanted.sql()) ? running.withTerms(wanted.contract(), wanted.retainMs()) : wanted;
     }
 
     private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted) {
-        StreamEntry stream = draft.map().stream(wanted.stream())
-                .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
+        StreamEntry stream = streamNamed(draft, (task == null ? wanted : task.definition()).stream());
         if (task == null) {
-            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of());
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of(), null);
             draft.put(task);
             draft.record("added task " + wanted.name(), "requested");
             return new Applied.Change(
@@ -209,7 +238,7 @@ public final class CatalogEdits {
         if (task.definition().equals(wanted)) {
             return unchanged(draft.map(), wanted);
         }
-        if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
+        if (!wanted.stream().equals(stream.name()) || !task.plan().equals(wanted.plan())) {
             throw conflict("the query of task " + wanted.name()
                     + " cannot change; add a task under a new name, then delete this one");
         }
@@ -227,7 +256,11 @@ public final class CatalogEdits {
         return new Applied.Change(wanted.name(), "updated", changedFrom(updated));
     }
 
-    private static SuretyException conflict(String detail) {
+    static StreamEntry streamNamed(Draft draft, String name) {
+        return draft.map().stream(name).orElseThrow(() -> conflict("stream " + name + " was deleted"));
+    }
+
+    static SuretyException conflict(String detail) {
         return new SuretyException(ErrorCode.CONFLICT, detail);
     }
 }

@@ -5,7 +5,9 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.query.graph.Source;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +49,7 @@ public record ClusterMap(
         List<SideGroup> sessions,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
+        List<VertexEntry> vertices,
         SortedMap<Long, TaskStop> stopped,
         SortedMap<Long, String> pushedBack,
         CatalogHistory history,
@@ -60,6 +63,7 @@ public record ClusterMap(
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
         redundancy = Objects.requireNonNullElse(redundancy, Redundancy.ONE);
         sessions = Objects.requireNonNullElse(sessions, List.of());
+        vertices = Objects.requireNonNullElse(vertices, List.of());
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
         enrolments = Objects.requireNonNullElse(enrolments, List.of());
         resumptions = Objects.requireNonNullElse(resumptions, List.of());
@@ -81,6 +85,32 @@ public record ClusterMap(
 
     public Optional<TaskEntry> task(long id) {
         return tasks.stream().filter(task -> task.id() == id).findFirst();
+    }
+
+    public Optional<VertexEntry> vertex(String name) {
+        return vertices.stream().filter(vertex -> vertex.name().equals(name)).findFirst();
+    }
+
+    public Optional<VertexEntry> vertex(long id) {
+        return vertices.stream().filter(vertex -> vertex.id() == id).findFirst();
+    }
+
+    /** Those that have started. */
+    public List<VertexEntry> verticesBeside(long streamId) {
+        return vertices.stream()
+                .filter(vertex -> vertex.streamId() == streamId && vertex.start() != null)
+                .toList();
+    }
+
+    /** The first of the feeds that an edge from a source reads. */
+    public FeedId feedOf(Source source) {
+        return switch (source.kind()) {
+            case STREAM, TABLE, COUNTS ->
+                FeedId.blocks(stream(source.name()).orElseThrow().id(), 0);
+            case VERTEX -> FeedId.vertex(vertex(source.name()).orElseThrow().id(), 0);
+            case TASK, GLOBALS, ROWS ->
+                FeedId.results(task(source.name()).orElseThrow().id());
+        };
     }
 
     /** As opposed to one that only a later map has. */
@@ -129,10 +159,17 @@ public record ClusterMap(
                 .toList();
     }
 
+    /** What users have declared. */
     public Manifest manifest() {
         return new Manifest(
-                streams.stream().map(StreamEntry::definition).toList(),
-                tasks.stream().map(TaskEntry::definition).toList());
+                streams.stream()
+                        .filter(stream -> !stream.derived())
+                        .map(StreamEntry::definition)
+                        .toList(),
+                tasks.stream()
+                        .filter(task -> !Upstream.isInner(task.name()))
+                        .map(TaskEntry::definition)
+                        .toList());
     }
 
     /** Every feed of the dataflow. */
@@ -142,6 +179,9 @@ public record ClusterMap(
             stream.partitions().forEach(part -> feeds.add(FeedId.blocks(stream.id(), part.number())));
             for (CountsEntry counts : stream.counts()) {
                 IntStream.range(0, counts.ranges().size()).forEach(part -> feeds.add(FeedId.counts(counts.id(), part)));
+            }
+            for (VertexEntry vertex : verticesBeside(stream.id())) {
+                stream.partitions().forEach(part -> feeds.add(FeedId.vertex(vertex.id(), part.number())));
             }
             for (TaskEntry task : tasksOf(stream.id())) {
                 feeds.add(FeedId.globals(task.id()));
@@ -200,12 +240,22 @@ public record ClusterMap(
         return streams.stream().flatMap(stream -> stream.partitions().stream()).map(PartitionEntry::placement);
     }
 
-    /** The partition that makes a feed of blocks or rows. */
+    /** The stream that a feed is made at, or for. */
+    public Optional<StreamEntry> streamOf(FeedId feed) {
+        return switch (feed.kind()) {
+            case BLOCKS -> stream(feed.owner());
+            case VERTEX -> vertex(feed.owner()).flatMap(vertex -> stream(vertex.streamId()));
+            case GLOBALS, ROWS, RESULTS -> task(feed.owner()).flatMap(task -> stream(task.streamId()));
+            case COUNTS ->
+                streams.stream()
+                        .filter(stream -> stream.counts().stream().anyMatch(counts -> counts.id() == feed.owner()))
+                        .findFirst();
+        };
+    }
+
+    /** The partition that makes a feed of blocks, of rows or of a vertex. */
     public Optional<PartitionEntry> partitionOf(FeedId feed) {
-        Optional<StreamEntry> stream = feed.kind() == FeedId.Kind.BLOCKS
-                ? stream(feed.owner())
-                : task(feed.owner()).flatMap(task -> stream(task.streamId()));
-        return stream.flatMap(found -> found.partition(feed.part()));
+        return streamOf(feed).flatMap(found -> found.partition(feed.part()));
     }
 
     /** Empty for a feed that does not exist. */
@@ -225,7 +275,7 @@ public record ClusterMap(
 
     private Optional<Placement> placementOf(FeedId feed) {
         return switch (feed.kind()) {
-            case BLOCKS, ROWS -> partitionOf(feed).map(PartitionEntry::placement);
+            case BLOCKS, ROWS, VERTEX -> partitionOf(feed).map(PartitionEntry::placement);
             case COUNTS ->
                 counts(feed.owner())
                         .filter(counts -> feed.part() < counts.ranges().size())

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 new TreeMap<>(),
                 new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),
@@ -142,16 +144,31 @@ public record ControlState(
     /** A family's mark as it applies to one feed, which may cover only some slides. Null if the feed does not exist. */
     public @Nullable Mark markOfPart(FeedId feed) {
         Mark family = marks.get(feed.family());
-        if (family == null || (feed.kind() != FeedId.Kind.BLOCKS && feed.kind() != FeedId.Kind.ROWS)) {
-            return family;
+        if (family == null) {
+            return null;
         }
+        return switch (feed.kind()) {
+            case COUNTS, GLOBALS, RESULTS -> family;
+            case BLOCKS -> atPartition(feed, family, _ -> family.floor());
+            case ROWS ->
+                atPartition(
+                        feed,
+                        family,
+                        partition -> partition.rowsStart(map.task(feed.owner()).orElseThrow()));
+            case VERTEX ->
+                atPartition(
+                        feed,
+                        family,
+                        partition -> map.vertex(feed.owner()).orElseThrow().startAt(partition));
+        };
+    }
+
+    private @Nullable Mark atPartition(FeedId feed, Mark family, ToLongFunction<PartitionEntry> startAt) {
         PartitionEntry partition = map.partitionOf(feed).orElse(null);
         if (partition == null) {
             return null;
         }
-        long start = feed.kind() == FeedId.Kind.ROWS
-                ? partition.rowsStart(map.task(feed.owner()).orElseThrow())
-                : family.floor();
+        long start = startAt.applyAsLong(partition);
         return family.advance(start, start).upTo(partition.through());
     }
 
@@ -170,6 +187,10 @@ public record ControlState(
             closed = Math.max(closed, decidedClosed.getOrDefault(task.id(), Long.MIN_VALUE));
             Mark rows = marks.get(FeedId.rows(task.id(), 0).family());
             closed = rows != null && rows.safe() > partition.rowsStart(task) ? Math.max(closed, rows.safe()) : closed;
+        }
+        for (VertexEntry vertex : map.verticesBeside(stream.id())) {
+            long safe = markOf(FeedId.vertex(vertex.id(), 0)).safe();
+            closed = safe > vertex.startAt(partition) ? Math.max(closed, safe) : closed;
         }
         return closed > partition.after() ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
     }

@@ -5,6 +5,7 @@ import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
+import io.surety.query.manifest.StreamDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Draft {
     private final List<String> removed;
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
+    private final Map<Long, VertexEntry> vertices = new TreeMap<>();
     private final SortedMap<Long, TaskStop> stopped;
     private final SortedMap<Long, String> pushedBack;
     private final List<ClusterStatus.Decision> decisions;
@@ -60,6 +62,7 @@ public final class Draft {
         map.nodes().forEach(node -> nodes.put(node.id(), node));
         map.streams().forEach(stream -> streams.put(stream.id(), stream));
         map.tasks().forEach(task -> tasks.put(task.id(), task));
+        map.vertices().forEach(vertex -> vertices.put(vertex.id(), vertex));
         stopped = new TreeMap<>(map.stopped());
         pushedBack = new TreeMap<>(map.pushedBack());
         enrolments = new ArrayList<>(map.enrolments());
@@ -175,6 +178,10 @@ public final class Draft {
         }
     }
 
+    void put(VertexEntry vertex) {
+        vertices.put(vertex.id(), vertex);
+    }
+
     public void put(KeptEntry entry) {
         kept = entry;
     }
@@ -283,6 +290,11 @@ public final class Draft {
         dropUnusedMarks();
     }
 
+    void removeVertex(long id) {
+        vertices.remove(id);
+        dropUnusedMarks();
+    }
+
     public long clockMs(StreamEntry stream) {
         return withClocks().clockMs(stream, clusterTimeMs);
     }
@@ -307,6 +319,22 @@ public final class Draft {
 
     void setClock(long streamId, ManualClock clock) {
         clocks.put(streamId, clock);
+        shareClock(Objects.requireNonNull(streams.get(streamId)));
+    }
+
+    /** Gives a stream's manual clock, if it has one, to the derived streams that follow it. */
+    void shareClock(StreamEntry leader) {
+        ManualClock clock = clocks.get(leader.id());
+        for (StreamEntry stream : streams.values()) {
+            StreamDefinition.Derivation derivation = stream.definition().derivation();
+            if (clock != null && derivation != null && derivation.clock().equals(leader.name())) {
+                clocks.put(stream.id(), new ManualClock(clock.nowMs(), clock.sealed(), List.of()));
+            }
+        }
+    }
+
+    boolean hasMark(FeedId feed) {
+        return marks.containsKey(feed.family());
     }
 
     public Mark markOf(FeedId feed) {
@@ -352,6 +380,7 @@ public final class Draft {
                 sessions,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
+                List.copyOf(vertices.values()),
                 new TreeMap<>(stopped),
                 new TreeMap<>(pushedBack),
                 history,

@@ -31,6 +31,13 @@ public record GlobalWindow(Measure measure, long seconds) {
                 .toList();
     }
 
+    /** Of all a plan's windows, keyed ones included. */
+    public static long longestSeconds(QueryPlan plan) {
+        return allOf(plan).stream()
+                .mapToLong(GlobalWindow::seconds)
+                .reduce(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), Math::max);
+    }
+
     /** The windows that some tasks keep over one measure. */
     public static List<GlobalWindow> over(Measure measure, List<TaskEntry> tasks) {
         return tasks.stream()

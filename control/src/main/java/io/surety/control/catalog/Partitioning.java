@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How a stream's keys are divided among partitions, as changes to a {@link Draft}. */
 public final class Partitioning {
@@ -37,6 +39,10 @@ public final class Partitioning {
             // long slide can stand in the future, just before its next result.
             long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
             rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
+        }
+        for (VertexEntry vertex : draft.map().verticesBeside(streamId)) {
+            long safe = draft.markOf(FeedId.vertex(vertex.id(), 0)).safe();
+            rowsAfter = safe > Objects.requireNonNull(vertex.start()) ? Math.max(rowsAfter, safe) : rowsAfter;
         }
         List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
         List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
@@ -85,8 +91,10 @@ public final class Partitioning {
 
     /** Deletes the parents whose slides no window, resend, import or retained result needs any more. */
     public static void deleteSpent(Draft draft, StreamEntry stream) {
-        long needed = keyedTasksOf(draft, stream.id()).stream()
-                .mapToLong(task -> draft.markOf(FeedId.results(task.id())).floor())
+        long needed = Stream.concat(
+                        keyedTasksOf(draft, stream.id()).stream().map(task -> FeedId.results(task.id())),
+                        draft.map().verticesBeside(stream.id()).stream().map(vertex -> FeedId.vertex(vertex.id(), 0)))
+                .mapToLong(feed -> draft.markOf(feed).floor())
                 .reduce(draft.markOf(FeedId.blocks(stream.id(), 0)).floor(), Math::min);
         List<Integer> spent = stream.partitions().stream()
                 .filter(partition -> partition.through() <= needed)

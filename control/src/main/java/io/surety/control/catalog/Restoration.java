@@ -28,6 +28,7 @@ public final class Restoration {
         draft.skipIdsThrough(old.lastId());
         old.streams().forEach(draft::put);
         old.tasks().forEach(draft::put);
+        old.vertices().forEach(draft::put);
         if (old.kept() != null) {
             draft.put(old.kept());
         }

@@ -19,10 +19,16 @@ final class Starts {
     /** Starts a stream at its present clock, with the tasks that were waiting for that. Returns its first slide. */
     static long startStream(Draft draft, StreamEntry stream) {
         long origin = stream.timetable().dueThrough(draft.clockMs(stream));
-        draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version(), null)));
-        draft.advanceMark(FeedId.blocks(stream.id(), 0), origin, origin);
-        draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, new Manifest(List.of(), List.of()), task));
+        startAt(draft, stream, new StreamEntry.Start(origin, draft.version(), null), origin);
+        VertexStarts.startReady(draft);
         return origin + 1;
+    }
+
+    /** The stream has no readings up to {@code floor}. */
+    static void startAt(Draft draft, StreamEntry stream, StreamEntry.Start start, long floor) {
+        draft.put(stream.withStart(start));
+        draft.advanceMark(FeedId.blocks(stream.id(), 0), floor, start.origin());
+        draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, new Manifest(List.of(), List.of()), task));
     }
 
     /**
@@ -60,7 +66,14 @@ final class Starts {
                 : task.resultAfter(Collections.max(ifShared.values()));
         List<Long> counts = new ArrayList<>();
         windows.forEach((measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first)));
-        draft.put(new TaskEntry(task.id(), task.definition(), task.streamId(), first, task.earlierContracts(), counts));
+        draft.put(new TaskEntry(
+                task.id(),
+                task.definition(),
+                task.streamId(),
+                first,
+                task.earlierContracts(),
+                counts,
+                task.readersPriority()));
         draft.advanceMark(FeedId.globals(task.id()), first - 1, first - 1);
         draft.advanceMark(FeedId.results(task.id()), first - 1, first - 1);
         if (keyed != null) {

@@ -60,6 +60,11 @@ public record StreamEntry(
         return definition.name();
     }
 
+    /** Whether its readings come from a vertex, and not from clients. */
+    public boolean derived() {
+        return definition.derivation() != null;
+    }
+
     public StreamSchema schema() {
         return definition.schema();
     }
@@ -189,7 +194,7 @@ public record StreamEntry(
                 partition.keys(),
                 originOf(partition),
                 origin(),
-                partition.parent() != null);
+                partition.parent() != null || derived());
     }
 
     /** The slide that a partition's blocks start after. */

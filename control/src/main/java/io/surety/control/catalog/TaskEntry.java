@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.QueryPlan;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param first its first window_end; null until its stream's clock has started
  * @param earlierContracts those that still govern slides from before the definition last changed, oldest first
  * @param counts the ids of the counts that it reads. Empty for a task of an earlier release, which had one set for a measure.
+ * @param readersPriority the highest among the tasks that are made from it; null if there are none
  */
 public record TaskEntry(
         long id,
@@ -20,7 +22,8 @@ public record TaskEntry(
         long streamId,
         @Nullable Long first,
         List<EarlierContract> earlierContracts,
-        List<Long> counts) {
+        List<Long> counts,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readersPriority) {
     public TaskEntry {
         counts = Objects.requireNonNullElse(counts, List.of());
     }
@@ -29,7 +32,11 @@ public record TaskEntry(
     public record EarlierContract(long through, Contract contract) {}
 
     public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
-        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts);
+        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts, readersPriority);
+    }
+
+    TaskEntry withReadersPriority(@Nullable Integer priority) {
+        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, priority);
     }
 
     public TaskEntry withPlan(QueryPlan plan) {
@@ -45,7 +52,8 @@ public record TaskEntry(
     }
 
     public int priority() {
-        return definition.contract().priority();
+        return Math.max(
+                definition.contract().priority(), Objects.requireNonNullElse(readersPriority, Integer.MIN_VALUE));
     }
 
     /** The slide that its feeds start after. */

@@ -5,9 +5,11 @@ import io.surety.api.ClockMove;
 import io.surety.api.Redundancy;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,14 +43,13 @@ public final class UserEdits {
 
     public static void deleteTask(Draft draft, String name, Request request) {
         request.once(draft, () -> {
-            CatalogEdits.deleteTask(
-                    draft,
-                    meant(
-                            "task",
-                            name,
-                            draft.map().task(name),
-                            request.overtakenBy(draft).tasks()),
-                    "requested");
+            TaskEntry task = meant(
+                    "task",
+                    name,
+                    draft.map().task(name),
+                    request.overtakenBy(draft).tasks());
+            InnerEdits.requireUnread(draft, Source.task(name));
+            CatalogEdits.deleteTask(draft, task, "requested");
             return new Applied(List.of(), deleted(name));
         });
     }
@@ -82,7 +83,7 @@ public final class UserEdits {
     }
 
     private static <T> T meant(String kind, String name, Optional<T> present, List<Applied.Change> since) {
-        if (present.isEmpty()) {
+        if (present.isEmpty() || Upstream.isInner(name)) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is no " + kind + " " + name);
         }
         if (since.stream()
@@ -99,11 +100,19 @@ public final class UserEdits {
      * against its own tasks. A stream's new terms were also checked against all the other tasks.
      */
     private static void requireSameBasis(ClusterMap map, Manifest manifest, Applied since) {
-        List<String> streams = Stream.concat(
-                        manifest.streams().stream().map(StreamDefinition::name),
-                        manifest.tasks().stream().map(TaskDefinition::stream))
+        Manifest whole = manifest.withInner();
+        List<String> read = Upstream.of(manifest.tasks()).vertices().stream()
+                .flatMap(vertex -> vertex.inputs().stream())
+                .map(edge -> edge.from().name())
                 .toList();
-        List<String> tasks = manifest.tasks().stream().map(TaskDefinition::name).toList();
+        List<String> streams = Stream.of(
+                        whole.streams().stream().map(StreamDefinition::name),
+                        whole.tasks().stream().map(TaskDefinition::stream),
+                        read.stream())
+                .flatMap(names -> names)
+                .toList();
+        List<String> tasks = Stream.concat(manifest.tasks().stream().map(TaskDefinition::name), read.stream())
+                .toList();
         boolean changesStream = CatalogEdits.redefines(map, new Manifest(manifest.streams(), List.of()));
         Stream.concat(
                         since.streams().stream()

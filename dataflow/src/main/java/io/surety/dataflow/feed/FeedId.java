@@ -7,13 +7,13 @@ import java.util.Locale;
 /**
  * Names one edge of the dataflow: a sequence of immutable per-slide values that every replica would compute alike.
  *
- * @param owner the id of the stream, counts or task
+ * @param owner the id of the stream, counts, task or vertex
  * @param part the partition or value range; 0 where there is only one
  */
 public record FeedId(Kind kind, long owner, int part) {
     private static final Kind[] KINDS = Kind.values();
 
-    /** What a feed carries, in the order in which data flows. */
+    /** What a feed carries. */
     public enum Kind {
         /** A partition's closed slides. */
         BLOCKS,
@@ -24,7 +24,9 @@ public record FeedId(Kind kind, long owner, int part) {
         /** The changes to a task's rows at one partition. */
         ROWS,
         /** A task's decided result headers. */
-        RESULTS
+        RESULTS,
+        /** A stored vertex's output at one partition. */
+        VERTEX
     }
 
     public static FeedId blocks(long stream, int partition) {
@@ -47,9 +49,13 @@ public record FeedId(Kind kind, long owner, int part) {
         return new FeedId(Kind.RESULTS, task, 0);
     }
 
+    public static FeedId vertex(long vertex, int partition) {
+        return new FeedId(Kind.VERTEX, vertex, partition);
+    }
+
     /** Whether each replica computes it from other feeds. The rest are written by a replicated log. */
     public boolean isDerived() {
-        return kind == Kind.COUNTS || kind == Kind.ROWS;
+        return kind == Kind.COUNTS || kind == Kind.ROWS || kind == Kind.VERTEX;
     }
 
     private static String prefixOf(Kind kind) {

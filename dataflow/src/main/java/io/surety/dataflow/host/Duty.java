@@ -2,8 +2,6 @@ package io.surety.dataflow.host;
 
 import java.util.List;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * What the controller wants of one replica of a {@link FeedPart}.
  *
@@ -22,4 +20,5 @@ public record Duty(
         boolean inTransit,
         boolean first,
         boolean lightened,
-        boolean stores, List<String> copiesFrom) {}
+        boolean stores,
+        List<String> copiesFrom) {}

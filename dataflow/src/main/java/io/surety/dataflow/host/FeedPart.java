@@ -1,7 +1,5 @@
 package io.surety.dataflow.host;
 
-import java.util.List;
-
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
@@ -14,6 +12,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.query.graph.History;
 import io.surety.storage.Span;
 import io.surety.storage.block.BlockSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -50,11 +50,11 @@ final class OutputCopier {
         return copying;
     }
 
-/** @param from the replicas to copy from in turn; none if this one computes */
-void update(boolean lighten, boolean stores, List<String> from) {
-boolean computes = from.isEmpty();
-storing = stores;
-sources = from;
+    /** @param from the replicas to copy from in turn; none if this one computes */
+    void update(boolean lighten, boolean stores, List<String> from) {
+        boolean computes = from.isEmpty();
+        storing = stores;
+        sources = from;
         // At first the source may be behind for want of the very CPU that this frees. Later it must prove itself.
         if (stores || (!computes && !lightened)) {
             copying = true;

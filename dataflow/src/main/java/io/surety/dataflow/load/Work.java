@@ -2,7 +2,7 @@ package io.surety.dataflow.load;
 
 /** Something that a worker does for tasks. It has the highest priority of those that need it. */
 public sealed interface Work {
-    /** What is one task's alone: its root, its keyed operators and its results. */
+    /** What is one task's alone: its root, its keyed operators and its results. A vertex counts as a task. */
     record Task(long taskId) implements Work {}
 
     /** Counting one measure at the partitions, and gathering those counts. */

@@ -4,6 +4,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
@@ -20,41 +21,42 @@ public final class BlockReadings {
     public static List<ReadingBatch> of(BlockSource source, long slide, StreamSchema wanted) {
         List<String> names =
                 source.schema().columns().stream().map(Column::name).toList();
+        int[] stored = wanted.columns().stream()
+                .mapToInt(column -> names.indexOf(column.name()))
+                .toArray();
+        Block block = source.read(slide);
         List<ReadingBatch> batches = new ArrayList<>();
-        for (Tiles tile = source.read(slide).tiles(); tile.next(); ) {
-            for (int from = 0, rows; from < tile.size(); from += rows) {
-                if (batches.isEmpty() || batches.getLast().size() == BATCH_ROWS) {
-                    batches.add(new ReadingBatch(wanted, 0));
-                }
-                ReadingBatch batch = batches.getLast();
-                int at = batch.size();
-                rows = Math.min(BATCH_ROWS - at, tile.size() - from);
-                batch.resize(at + rows);
-                for (int column = 0; column < wanted.columns().size(); column++) {
-                    int stored = names.indexOf(wanted.columns().get(column).name());
-                    int keyPosition = source.schema().keyColumns().indexOf(stored);
-                    if (keyPosition < 0) {
-                        System.arraycopy(tile.values(stored), from, batch.longs(column), at, rows);
-                    } else {
-                        copyKeys(source.keys(), keyPosition, tile.keyIds(), from, batch, column, at);
-                    }
-                }
+        int left = block.size();
+        for (Tiles tile = block.tiles(); tile.next(); left -= tile.size()) {
+            if (batches.isEmpty() || batches.getLast().size() + tile.size() > BATCH_ROWS) {
+                batches.add(new ReadingBatch(wanted, Math.min(left, BATCH_ROWS)));
             }
+            append(source, tile, stored, batches.getLast());
         }
         return batches;
     }
 
-    /** Into the batch's rows from {@code at} on. */
-    private static void copyKeys(
-            KeyTable keys, int keyPosition, int[] ids, int from, ReadingBatch batch, int column, int at) {
-        if (batch.schema().columns().get(column).type().kind() == ColumnType.Kind.VARCHAR) {
-            for (int row = at; row < batch.size(); row++) {
-                batch.strings(column)[row] = keys.stringPart(ids[from + row - at], keyPosition);
-            }
-        } else {
-            long[] values = batch.longs(column);
-            for (int row = at; row < batch.size(); row++) {
-                values[row] = keys.longPart(ids[from + row - at], keyPosition);
+    /** @param stored for each of the batch's columns, its index in the source's schema */
+    private static void append(BlockSource source, Tiles tile, int[] stored, ReadingBatch batch) {
+        int first = batch.size();
+        int rows = tile.size();
+        batch.resize(first + rows);
+        KeyTable keys = source.keys();
+        int[] ids = tile.keyIds();
+        for (int column = 0; column < stored.length; column++) {
+            int keyPosition = source.schema().keyColumns().indexOf(stored[column]);
+            if (keyPosition < 0) {
+                System.arraycopy(tile.values(stored[column]), 0, batch.longs(column), first, rows);
+            } else if (batch.schema().columns().get(column).type().kind() == ColumnType.Kind.VARCHAR) {
+                String[] texts = batch.strings(column);
+                for (int row = 0; row < rows; row++) {
+                    texts[first + row] = keys.stringPart(ids[row], keyPosition);
+                }
+            } else {
+                long[] numbers = batch.longs(column);
+                for (int row = 0; row < rows; row++) {
+                    numbers[first + row] = keys.longPart(ids[row], keyPosition);
+                }
             }
         }
     }

@@ -6,9 +6,11 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,21 @@ public final class Parcel {
             batches.add(in.getBytes());
         }
         return batches;
+    }
+
+    /** A span of parcels, with only the rows whose first key column hashes into a range. */
+    public static Span within(HashRange keys, Span slides, Function<Span.Item, List<ReadingBatch>> decode) {
+        if (keys.equals(HashRange.ALL)) {
+            return slides;
+        }
+        List<Span.Item> items = new ArrayList<>();
+        for (Span.Item item : slides.items()) {
+            byte[] share = within(keys, decode.apply(item));
+            if (share != null) {
+                items.add(new Span.Item(item.slide(), share));
+            }
+        }
+        return new Span(slides.after(), slides.through(), items);
     }
 
     /** A parcel of the rows whose first key column hashes into a range, in order. Null if there are none. */

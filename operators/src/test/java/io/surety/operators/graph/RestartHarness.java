@@ -31,7 +31,7 @@ public final class RestartHarness {
     private final long last;
     private final List<Input> edges = new ArrayList<>();
     private final NavigableMap<Long, byte[]> checkpoints = new TreeMap<>();
-    private final List<Delivery.Piece> ownOutput = new ArrayList<>();
+
     private BlockSource blocks;
     private History blocksHistory = History.NONE;
 
@@ -55,14 +55,10 @@ public final class RestartHarness {
         return this;
     }
 
-    public RestartHarness edgeFromItself(History history) {
-        return edge(history, ownOutput);
-    }
-
     /** Returns the output. */
     public List<Span.Item> check() {
         List<Span.Item> whole = new Run(first, null, 1).toEnd();
-        whole.forEach(item -> ownOutput.add(new Delivery.Piece(item.slide(), 0, item.value())));
+
         for (long position = first; position < last; position++) {
             List<String> rest =
                     shown(new Span(first, last, whole).slice(position, last).items());

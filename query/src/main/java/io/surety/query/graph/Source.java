@@ -8,6 +8,8 @@ public record Source(Kind kind, String name) {
     public enum Kind {
         /** A stream's readings. */
         STREAM,
+        /** A table's rows as of a slide, and then its changes. */
+        TABLE,
         /** A {@link Vertex}'s readings. */
         VERTEX,
         /** A task's decided results. */
@@ -30,6 +32,15 @@ public record Source(Kind kind, String name) {
 
     public static Source task(String name) {
         return new Source(Kind.TASK, name);
+    }
+
+    /** The stream, vertex or task that it is an output of. */
+    public Source node() {
+        return switch (kind) {
+            case STREAM, TABLE, COUNTS -> stream(name);
+            case VERTEX -> this;
+            case TASK, GLOBALS, ROWS -> task(name);
+        };
     }
 
     @Override

@@ -14,6 +14,12 @@ public record Manifest(List<StreamDefinition> streams, List<TaskDefinition> task
                 merge(streams, other.streams, StreamDefinition::name), merge(tasks, other.tasks, TaskDefinition::name));
     }
 
+    /** With the derived streams and inner tasks that its tasks need. */
+    public Manifest withInner() {
+        Upstream inner = Upstream.of(tasks);
+        return with(new Manifest(inner.streams(), inner.tasks()));
+    }
+
     private static <T> List<T> merge(List<T> older, List<T> newer, Function<T, String> name) {
         Map<String, T> byName = new LinkedHashMap<>();
         Stream.concat(older.stream(), newer.stream()).forEach(each -> byName.put(name.apply(each), each));

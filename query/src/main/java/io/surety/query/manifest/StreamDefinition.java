@@ -63,6 +63,13 @@ public record StreamDefinition(
                 name, vertex.output(), false, 0, false, 0, List.of(), null, new Derivation(vertex.name(), clockStream));
     }
 
+    /** This derived stream with the terms of its clock's. Nothing is ever sent to it again, so it remembers nothing. */
+    public StreamDefinition following(StreamDefinition clock) {
+        StreamSchema timed = schema.withTimes(clock.schema.latenessMs(), clock.schema.aheadMs(), 0);
+        return new StreamDefinition(
+                name, timed, clock.wallClock, 0, false, clock.partitions, List.of(), null, derivation);
+    }
+
     public StreamDefinition withPartitions(int fewest) {
         return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage, derivation);
     }

@@ -31,6 +31,10 @@ public record TaskDefinition(
         return plan.version() == 0 && sql.toUpperCase(Locale.ROOT).contains("AVG");
     }
 
+    public TaskDefinition withTerms(Contract newContract, long newRetainMs) {
+        return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream);
+    }
+
     public TaskDefinition withPlan(QueryPlan other) {
         return new TaskDefinition(name, sql, contract, retainMs, stream, other, upstream);
     }

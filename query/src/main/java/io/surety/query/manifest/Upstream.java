@@ -2,8 +2,12 @@ package io.surety.query.manifest;
 
 import io.surety.query.Json;
 import io.surety.query.graph.Vertex;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -14,6 +18,22 @@ public record Upstream(List<Vertex> vertices, List<StreamDefinition> streams, Li
     public static final Upstream NONE = new Upstream(List.of(), List.of(), List.of());
 
     private static final String INNER = "$";
+
+    /** All that some tasks list, and that their inner tasks do, each once. */
+    public static Upstream of(List<TaskDefinition> readers) {
+        Map<String, Vertex> vertices = new LinkedHashMap<>();
+        Map<String, StreamDefinition> streams = new LinkedHashMap<>();
+        Map<String, TaskDefinition> tasks = new LinkedHashMap<>();
+        for (Deque<TaskDefinition> left = new ArrayDeque<>(readers); !left.isEmpty(); ) {
+            Upstream next = left.remove().upstream();
+            next.vertices.forEach(vertex -> vertices.putIfAbsent(vertex.name(), vertex));
+            next.streams.forEach(stream -> streams.putIfAbsent(stream.name(), stream));
+            next.tasks.stream()
+                    .filter(task -> tasks.putIfAbsent(task.name(), task) == null)
+                    .forEach(left::add);
+        }
+        return new Upstream(List.copyOf(vertices.values()), List.copyOf(streams.values()), List.copyOf(tasks.values()));
+    }
 
     /** A name that only equal content has, so that tasks which need the same thing share it. */
     public static String nameOf(String hint, Object content) {

@@ -1,0 +1,109 @@
+package io.surety.cluster.partition;
+
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.host.Inlet;
+import io.surety.dataflow.host.PulledInlet;
+import io.surety.dataflow.load.DiskWatch;
+import io.surety.ingest.Extract;
+import io.surety.ingest.Partition;
+import io.surety.mesh.Async;
+import io.surety.mesh.Links;
+import io.surety.mesh.Nudge;
+import io.surety.operators.graph.Delivery;
+import io.surety.operators.graph.Parcel;
+import io.surety.platform.Loop;
+import io.surety.protocol.ReadingBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Feeds one partition of a derived stream. Its leader pulls the rows of its keys from the vertex, and logs them, so every
+ * replica numbers the keys alike. An entry names the place that it goes on from, and so can never count twice.
+ */
+final class Deriver {
+    private static final long RETRY_MS = 25;
+    private static final int ENTRY_BYTES = 1 << 20;
+
+    private final Links links;
+    private final Loop loop;
+    private final Partition partition;
+    private final Nudge work;
+    private final Inlet inlet;
+
+    /** The slides up to this one come from the partition that it was split from. */
+    private long parentsThrough;
+
+    private boolean logging;
+
+    Deriver(NodeServices services, Loop loop, Partition partition, PartitionEntry entry, String vertex) {
+        this.links = services.links();
+        this.loop = loop;
+        this.partition = partition;
+        this.parentsThrough = entry.after();
+        this.work = new Nudge(loop, this::logNext);
+        this.inlet = new PulledInlet(loop, new VertexSupply(services, vertex, entry.keys()), work);
+        partition.group().onLeaderChange(work);
+    }
+
+    void update(PartitionEntry entry) {
+        parentsThrough = entry.after();
+        wake();
+    }
+
+    /** Called when a slide has closed. */
+    void wake() {
+        work.run();
+    }
+
+    void stop() {
+        work.stop();
+        inlet.close();
+    }
+
+    private void logNext() {
+        long closed = partition.closedThrough();
+        if (!partition.group().leads() || closed < parentsThrough || closed >= partition.ownsThrough()) {
+            inlet.close();
+            return;
+        }
+        Delivery pulled = logging ? null : inlet.past(closed);
+        if (pulled == null) {
+            return;
+        }
+        Extract next = nextEntry(
+                Objects.requireNonNull(pulled.upTo(partition.ownsThrough())), partition.readingsIn(closed + 1));
+        logging = true;
+        Runnable done = () -> {
+            logging = false;
+            wake();
+        };
+        CompletableFuture<?> logged = Async.call(loop, () -> {
+            DiskWatch.requireOwnRoom(links);
+            return partition.takeIn(next);
+        });
+        Async.when(loop, logged, _ -> done.run(), _ -> loop.schedule(RETRY_MS, done));
+    }
+
+    /** As many batches as fit an entry, but for the first {@code logged} rows, which earlier entries had. */
+    static Extract nextEntry(Delivery slides, int logged) {
+        List<byte[]> batches = new ArrayList<>();
+        int toSkip = logged;
+        int bytes = 0;
+        for (Delivery.Piece piece : slides.pieces()) {
+            for (byte[] batch : Parcel.batchesOf(piece.value())) {
+                if (toSkip > 0) {
+                    toSkip -= ReadingBatch.rowCount(batch);
+                } else if (bytes >= ENTRY_BYTES) {
+                    return new Extract(slides.after(), logged, piece.slide() - 1, true, batches);
+                } else {
+                    batches.add(batch);
+                    bytes += batch.length;
+                }
+            }
+        }
+        return new Extract(slides.after(), logged, slides.through(), false, batches);
+    }
+}

@@ -1,0 +1,84 @@
+package io.surety.control.catalog;
+
+import io.surety.query.graph.Source;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What reads what, among a map's streams, vertices and tasks. */
+public record Graph(ClusterMap map) {
+    /** What a stream, vertex or task reads itself. A vertex follows the closes of the stream that it runs beside. */
+    public List<Source> sourcesOf(Source node) {
+        Stream<Source> sources = switch (node.kind()) {
+            case STREAM, TABLE, COUNTS ->
+                map.stream(node.name())
+                        .map(stream -> stream.definition().derivation())
+                        .map(derivation -> Source.vertex(derivation.vertex()))
+                        .stream();
+            case VERTEX ->
+                map.vertex(node.name()).map(VertexEntry::vertex).stream()
+                        .flatMap(vertex -> Stream.concat(
+                                Stream.of(Source.stream(vertex.beside())),
+                                vertex.inputs().stream().map(edge -> edge.from().node())));
+            case TASK, GLOBALS, ROWS ->
+                map.task(node.name()).map(task -> Source.stream(task.definition().stream())).stream();
+        };
+        return sources.distinct().toList();
+    }
+
+    /** All that it is made from, the nearest first. */
+    public Set<Source> upstreamOf(Source node) {
+        return reach(node, _ -> true);
+    }
+
+    /** The vertices between a task and the streams and tasks that it reads. */
+    public List<VertexEntry> verticesOf(TaskEntry task) {
+        return upToTasks(task, Source.Kind.VERTEX)
+                .flatMap(name -> map.vertex(name).stream())
+                .toList();
+    }
+
+    /** The tasks whose results it reads, with no other task between. */
+    public List<TaskEntry> tasksRead(TaskEntry task) {
+        return upToTasks(task, Source.Kind.TASK)
+                .flatMap(name -> map.task(name).stream())
+                .toList();
+    }
+
+    /** The tasks that are made from something, inner ones included. */
+    public List<TaskEntry> readersOf(Source node) {
+        return map.tasks().stream()
+                .filter(task -> upstreamOf(Source.task(task.name())).contains(node))
+                .toList();
+    }
+
+    /** The other streams that one is made from. */
+    public List<StreamEntry> streamsBehind(StreamEntry stream) {
+        return named(upstreamOf(Source.stream(stream.name())), Source.Kind.STREAM)
+                .flatMap(name -> map.stream(name).stream())
+                .toList();
+    }
+
+    private Stream<String> upToTasks(TaskEntry task, Source.Kind kind) {
+        return named(reach(Source.stream(task.definition().stream()), node -> node.kind() != Source.Kind.TASK), kind);
+    }
+
+    private static Stream<String> named(Set<Source> nodes, Source.Kind kind) {
+        return nodes.stream().filter(node -> node.kind() == kind).map(Source::name);
+    }
+
+    private Set<Source> reach(Source from, Predicate<Source> goesOn) {
+        Set<Source> reached = new LinkedHashSet<>();
+        for (Deque<Source> left = new ArrayDeque<>(sourcesOf(from)); !left.isEmpty(); ) {
+            Source next = left.remove();
+            if (reached.add(next) && goesOn.test(next)) {
+                left.addAll(sourcesOf(next));
+            }
+        }
+        return reached;
+    }
+}

@@ -1,0 +1,81 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.query.graph.Edge;
+import io.surety.query.graph.Source;
+import io.surety.query.graph.Vertex;
+import io.surety.query.manifest.StreamDefinition;
+import java.util.Objects;
+
+/** Starts each vertex and derived stream once all that it reads has started. */
+final class VertexStarts {
+    private VertexStarts() {}
+
+    static void startReady(Draft draft) {
+        for (boolean started = true; started; ) {
+            started = false;
+            for (VertexEntry vertex : draft.map().vertices()) {
+                started |= vertex.start() == null && start(draft, vertex);
+            }
+            for (StreamEntry stream : draft.map().streams()) {
+                started |= stream.derived() && stream.start() == null && start(draft, stream);
+            }
+        }
+    }
+
+    /** It has its vertex's origin, so that a window is whole only if the vertex began there, or a window's length ago. */
+    private static boolean start(Draft draft, StreamEntry stream) {
+        ClusterMap map = draft.map();
+        StreamDefinition.Derivation derivation =
+                Objects.requireNonNull(stream.definition().derivation());
+        VertexEntry vertex = map.vertex(derivation.vertex()).orElseThrow();
+        StreamEntry.Start clock = map.stream(derivation.clock()).orElseThrow().start();
+        if (vertex.start() == null || clock == null) {
+            return false;
+        }
+        long origin = map.stream(vertex.streamId()).orElseThrow().origin();
+        Starts.startAt(
+                draft,
+                stream,
+                new StreamEntry.Start(origin, draft.version(), clock.live()),
+                draft.markOf(FeedId.vertex(vertex.id(), 0)).floor());
+        return true;
+    }
+
+    /** It begins as early as its inputs allow, but under a wall clock no earlier than its tasks' first windows. */
+    private static boolean start(Draft draft, VertexEntry entry) {
+        Graph graph = new Graph(draft.map());
+        Vertex vertex = entry.vertex();
+        if (!graph.sourcesOf(vertex.asSource()).stream()
+                .allMatch(source -> draft.hasMark(graph.map().feedOf(source)))) {
+            return false;
+        }
+        StreamEntry beside = graph.map().stream(entry.streamId()).orElseThrow();
+        long start = draft.markOf(FeedId.blocks(beside.id(), 0)).floor();
+        if (beside.definition().wallClock()) {
+            long longestWindow = graph.readersOf(vertex.asSource()).stream()
+                    .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()))
+                    .max()
+                    .orElse(0);
+            start = Math.max(start, draft.dueThrough(beside) - longestWindow);
+        }
+        for (Edge edge : vertex.inputs()) {
+            start = Math.max(start, earliestOver(draft, edge));
+        }
+        draft.put(new VertexEntry(entry.id(), vertex, entry.streamId(), start, entry.priority()));
+        draft.advanceMark(FeedId.vertex(entry.id(), 0), start, start);
+        return true;
+    }
+
+    /** Nothing precedes a stream's origin, so a source that has everything since then holds no start back. */
+    private static long earliestOver(Draft draft, Edge edge) {
+        ClusterMap map = draft.map();
+        FeedId feed = map.feedOf(edge.from());
+        long floor = draft.markOf(feed).floor();
+        long origin = map.streamOf(feed).orElseThrow().origin();
+        if (edge.from().kind() == Source.Kind.TASK) {
+            return floor < map.task(feed.owner()).orElseThrow().resultAfter(origin) ? Long.MIN_VALUE : floor;
+        }
+        return floor <= origin ? Long.MIN_VALUE : edge.history().firstPosition(floor);
+    }
+}
