@@ -10,6 +10,7 @@ import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.rows.RowChanges;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
@@ -74,14 +75,17 @@ final class ContentTarget {
                 .plan();
         Globals globals =
                 new Globals(plan.globals().stream().<@Nullable Long>map(_ -> 5L).toList(), 1, 0, null);
-        KeyedOperators operators = new KeyedOperators(plan, store, 0, 1, SLIDES - 1, globals);
+        KeyedOperators operators =
+                new KeyedOperators(plan, store, new ValueIndexes(machine.disk(), "index"), 0, 1, SLIDES - 1, globals);
         Span rows = operators.advance(new Span(SLIDES - 1, SLIDES, List.of(new Span.Item(SLIDES, globals.encode()))));
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
         decoders.add(List.of(rows.items().getFirst().value()), bytes -> RowChanges.decode(keyed, bytes));
         assertThat(operators.canCheckpoint()).isTrue();
         decoders.add(
                 List.of(operators.checkpoint()),
-                bytes -> new KeyedOperators(plan, store, 0, 1, SLIDES, globals).restore(bytes));
+                bytes -> new KeyedOperators(
+                                plan, store, new ValueIndexes(machine.disk(), "index"), 0, 1, SLIDES, globals)
+                        .restore(bytes));
     }
 
     private static void readBlock(StreamSchema schema, byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.surety.kernels;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.ToLongFunction;
@@ -19,6 +20,8 @@ final class Drills {
     private final long[] marks;
     private final byte[] bytes;
     private final int[] halves;
+    private final int[] parts;
+    private final int[] wholes;
 
     Drills(long seed, int mostValues) {
         this.mostValues = mostValues;
@@ -27,6 +30,8 @@ final class Drills {
         halves = new int[values.length];
         answers = new long[values.length];
         marks = new long[wordsOf(mostValues)];
+        parts = new int[(marks.length + 1) * Long.SIZE];
+        wholes = new int[parts.length];
         bytes = new byte[(mostValues + 1) * Long.BYTES + Kernels.SPARE_BYTES];
     }
 
@@ -40,6 +45,10 @@ final class Drills {
                 new Drill("narrow", this::narrow),
                 new Drill("compress", this::compress),
                 new Drill("expand", this::expand),
+                new Drill("markBetween", this::markBetween),
+                new Drill("addMarked", this::addMarked),
+                new Drill("markPositive", this::markPositive),
+                new Drill("markShares", this::markShares),
                 new Drill("unpack", this::unpack));
     }
 
@@ -103,6 +112,43 @@ final class Drills {
         drawMarks(count);
         kernels.expand(values, marks, random.nextLong(), answers, count);
         return digest(answers, count);
+    }
+
+    private long markBetween(Kernels kernels) {
+        int count = drawValues();
+        long low = random.nextBoolean() ? Long.MIN_VALUE : Math.min(values[0], values[1]);
+        kernels.markBetween(values, count, low, Math.max(values[0], values[1]), marks);
+        return digest(marks, wordsOf(count));
+    }
+
+    private long addMarked(Kernels kernels) {
+        int words = drawCounts();
+        drawMarks(words * Long.SIZE);
+        marks[random.nextInt(marks.length)] = -random.nextInt(2);
+        kernels.addMarked(marks, words, random.nextInt(), parts, Long.SIZE);
+        return Arrays.hashCode(parts);
+    }
+
+    private long markPositive(Kernels kernels) {
+        int words = drawCounts();
+        return kernels.markPositive(wholes, Long.SIZE, words, marks) + digest(marks, words);
+    }
+
+    private long markShares(Kernels kernels) {
+        int words = drawCounts();
+        kernels.markShares(parts, wholes, Long.SIZE, words, random.nextInt(5), 4, marks);
+        return digest(marks, words);
+    }
+
+    /** Draws small counts, and returns how many words of them to use. */
+    private int drawCounts() {
+        long state = random.nextLong();
+        for (int i = 0; i < parts.length; i++) {
+            state = state * 0x5851F42D4C957F2DL + 1;
+            parts[i] = (int) (state >>> 62);
+            wholes[i] = (int) (state >>> 50) & 7;
+        }
+        return random.nextInt(marks.length + 1);
     }
 
     private long unpack(Kernels kernels) {

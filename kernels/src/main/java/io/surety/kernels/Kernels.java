@@ -186,6 +186,66 @@ public sealed class Kernels permits VectorKernels {
         }
     }
 
+    /** Marks those of the first {@code count} values that lie in [low, high], and clears the last word's rest. */
+    public void markBetween(long[] values, int count, long low, long high, long[] marks) {
+        markBetweenFrom(0, values, count, low, high, marks);
+    }
+
+    static void markBetweenFrom(int from, long[] values, int count, long low, long high, long[] marks) {
+        long span = high - low;
+        for (int first = from; first < count; first += Long.SIZE) {
+            long word = 0;
+            for (int i = Math.min(count, first + Long.SIZE) - 1; i >= first; i--) {
+                // No borrow from an unsigned subtraction, since a comparison would become a branch.
+                long offset = values[i] - low;
+                word = (word << 1) | (((span | ~offset) & ((span ^ offset) | ~(span - offset))) >>> 63);
+            }
+            marks[first >>> 6] = word;
+        }
+    }
+
+    /** Adds to the marked counts, which start at {@code first}. Those of a word with no mark need not exist. */
+    public void addMarked(long[] marks, int words, int delta, int[] counts, int first) {
+        for (int word = 0; word < words; word++) {
+            int start = first + word * Long.SIZE;
+            if (marks[word] == -1) {
+                for (int i = start; i < start + Long.SIZE; i++) {
+                    counts[i] += delta;
+                }
+                continue;
+            }
+            for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+                counts[start + Long.numberOfTrailingZeros(bits)] += delta;
+            }
+        }
+    }
+
+    /** Marks those above 0 in whole words of counts from {@code first} on. Returns every bit that any of them has. */
+    public int markPositive(int[] counts, int first, int words, long[] marks) {
+        int anyBits = 0;
+        for (int word = 0; word < words; word++) {
+            long bits = 0;
+            for (int start = first + word * Long.SIZE, i = start + Long.SIZE - 1; i >= start; i--) {
+                bits = (bits << 1) | (-(long) counts[i] >>> 63);
+                anyBits |= counts[i];
+            }
+            marks[word] = bits;
+        }
+        return anyBits;
+    }
+
+    /** Likewise marks the parts that are 0, or under a fraction of their wholes. The products must fit 31 bits. */
+    public void markShares(
+            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
+        for (int word = 0; word < words; word++) {
+            long bits = 0;
+            for (int start = first + word * Long.SIZE, i = start + Long.SIZE - 1; i >= start; i--) {
+                bits = (bits << 1) | (((parts[i] * denominator - wholes[i] * numerator) | (parts[i] - 1)) >>> 31);
+            }
+            marks[word] = bits;
+        }
+    }
+
     /** Writes each of the first {@code count} values, less a base, in so many bits. The bytes need {@link #SPARE_BYTES}. */
     public void pack(long[] values, int count, long base, int width, byte[] bytes, int at) {
         packFrom(0, values, count, base, width, bytes, at);

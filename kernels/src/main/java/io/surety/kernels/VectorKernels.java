@@ -166,6 +166,63 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
+    public void markBetween(long[] values, int count, long low, long high, long[] marks) {
+        int whole = count & -Long.SIZE;
+        long shift = Long.MIN_VALUE - low;
+        long outside = 0;
+        for (int i = 0; i < whole; i += LANES) {
+            long bits = LongVector.fromArray(LONGS, values, i)
+                    .add(shift)
+                    .compare(GT, high + shift)
+                    .toLong();
+            outside = (outside >>> LANES) | (bits << (Long.SIZE - LANES));
+            marks[i >>> 6] = ~outside;
+        }
+        markBetweenFrom(whole, values, count, low, high, marks);
+    }
+
+    @Override
+    public void addMarked(long[] marks, int words, int delta, int[] counts, int first) {
+        for (int word = 0; word < words; word++) {
+            long bits = marks[word];
+            for (int i = 0; bits != 0 && i < Long.SIZE; i += 2 * LANES) {
+                int at = first + word * Long.SIZE + i;
+                IntVector.fromArray(INTS, counts, at)
+                        .add(delta, VectorMask.fromLong(INTS, bits >>> i))
+                        .intoArray(counts, at);
+            }
+        }
+    }
+
+    @Override
+    public int markPositive(int[] counts, int first, int words, long[] marks) {
+        IntVector anyBits = IntVector.zero(INTS);
+        long word = 0;
+        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
+            IntVector next = IntVector.fromArray(INTS, counts, first + i);
+            anyBits = anyBits.or(next);
+            word = (word >>> (2 * LANES)) | (next.compare(GT, 0).toLong() << (Long.SIZE - 2 * LANES));
+            marks[i >>> 6] = word;
+        }
+        return anyBits.reduceLanes(OR);
+    }
+
+    @Override
+    public void markShares(
+            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
+        long word = 0;
+        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
+            long bits = IntVector.fromArray(INTS, wholes, first + i)
+                    .mul(numerator)
+                    .max(1)
+                    .compare(GT, IntVector.fromArray(INTS, parts, first + i).mul(denominator))
+                    .toLong();
+            word = (word >>> (2 * LANES)) | (bits << (Long.SIZE - 2 * LANES));
+            marks[i >>> 6] = word;
+        }
+    }
+
+    @Override
     public void unpack(byte[] bytes, int at, long base, int width, long[] into, int count) {
         int whole = 0;
         if (width > 0 && width <= Lanes.WIDEST) {

@@ -26,6 +26,7 @@ import io.surety.ingest.Traffic;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.StreamDefinition;
@@ -93,7 +94,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 this,
                 machine -> links.consensus().open(group, machine, loop));
         this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
-        this.operators = new PartitionOperators(services, loop, new LocalPartition(partition, stream.originOf(entry)));
+        this.operators = new PartitionOperators(
+                services,
+                loop,
+                new LocalPartition(partition, stream.originOf(entry)),
+                new ValueIndexes(links.platform().disk(), blocks.sideFile("index")));
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream, entry, partition);
         StreamDefinition.Derivation derivation = stream.definition().derivation();

@@ -10,6 +10,7 @@ import io.surety.control.catalog.VertexEntry;
 import io.surety.dataflow.host.Duty;
 import io.surety.dataflow.host.FeedPart;
 import io.surety.dataflow.load.PartLoop;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +26,15 @@ final class PartitionOperators {
     private final NodeServices services;
     private final PartLoop loop;
     private final LocalPartition local;
+    private final ValueIndexes indexes;
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
     private final Map<Long, VertexPart> vertices = new TreeMap<>();
 
-    PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local) {
+    PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local, ValueIndexes indexes) {
         this.services = services;
         this.loop = loop;
         this.local = local;
+        this.indexes = indexes;
     }
 
     void update(ClusterMap map, long streamId, PartitionEntry entry) {
@@ -41,12 +44,16 @@ final class PartitionOperators {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade()) {
                 unwanted.remove(task.id());
                 Duty duty = dutyOf(entry, task.priority(), map.overload().lightens(task.id()));
-                tasks.computeIfAbsent(task.id(), _ -> new TaskPart(services, loop, local, entry, task, duty))
+                tasks.computeIfAbsent(task.id(), _ -> new TaskPart(services, loop, local, indexes, entry, task, duty))
                         .part()
                         .update(duty);
             }
         }
         unwanted.forEach(id -> Objects.requireNonNull(tasks.remove(id)).part().delete());
+        indexes.keepOnly(
+                entry.placement().computes(services.links().self())
+                        ? map.tasksOf(streamId).stream().map(TaskEntry::plan).toList()
+                        : List.of());
     }
 
     Stream<FeedPart> parts() {

@@ -15,6 +15,7 @@ import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
 import io.surety.operators.graph.KeyedRows;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class TaskPart {
             NodeServices services,
             PartLoop loop,
             LocalPartition local,
+            ValueIndexes indexes,
             PartitionEntry entry,
             TaskEntry task,
             Duty duty) {
@@ -43,7 +45,7 @@ final class TaskPart {
         this.preview = new BasePreview(taskLoop);
         FeedId id = FeedId.rows(task.id(), entry.number());
         Wiring wiring = new Wiring(
-                from -> new KeyedRows(task.plan(), local.origin(), preview::offer, from),
+                from -> new KeyedRows(task.plan(), indexes, local.origin(), preview::offer, from),
                 KeyedRows.historyOf(task.plan()),
                 (_, _, onInput) -> new PulledInlet(taskLoop, new GlobalsSupply(services, id, entry.keys()), onInput));
         Job job = new Job(task.id(), "the groups of " + task.name(), entry.keys(), start);

@@ -103,6 +103,11 @@ public final class StateEstimate {
             addIfNoRepeats(size(readings * groups.bytesPerGroup()) + " of heap");
             return;
         }
+        if (groups.indexedMeasures() > 0) {
+            double whole = groups.indexedMeasures() * readings * GroupEstimate.INDEX_BYTES_PER_READING;
+            lines.add("  an index of the values near its threshold: " + size(whole * GroupEstimate.INDEXED_SHARE)
+                    + " of disk, and up to " + size(whole) + " if that moves far");
+        }
         long quantiles = groups.quantileMeasures();
         long distinct = groups.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
         lines.add(each

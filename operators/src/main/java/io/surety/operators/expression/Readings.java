@@ -5,39 +5,24 @@ import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Input;
 import io.surety.query.plan.Measure;
-import io.surety.storage.block.Block;
 import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates expressions over a block. A plain column that is not a key costs nothing: it is the block's own array. */
+/** Evaluates expressions over a tile. A plain column that is not a key costs nothing: it is the tile's own array. */
 public final class Readings {
     private final StreamSchema schema;
     private final KeyTable keys;
-    private final int size;
-    private final Supplier<int[]> keyIds;
-    private final IntFunction<long[]> values;
-
-    public Readings(StreamSchema schema, Block block, KeyTable keys) {
-        this(schema, keys, block.size(), block::keyIds, block::column);
-    }
+    private final Tiles tile;
 
     public Readings(StreamSchema schema, Tiles tile, KeyTable keys) {
-        this(schema, keys, tile.size(), tile::keyIds, tile::values);
-    }
-
-    private Readings(StreamSchema schema, KeyTable keys, int size, Supplier<int[]> keyIds, IntFunction<long[]> values) {
         this.schema = schema;
+        this.tile = tile;
         this.keys = keys;
-        this.size = size;
-        this.keyIds = keyIds;
-        this.values = values;
     }
 
     public Vector evaluate(Expression expression) {
-        return new Evaluator(size, this::column).evaluate(expression);
+        return new Evaluator(tile.size(), this::column).evaluate(expression);
     }
 
     /**
@@ -54,10 +39,10 @@ public final class Readings {
     private Vector column(Input input) {
         int keyPosition = schema.keyColumns().indexOf(input.index());
         if (keyPosition < 0) {
-            return Vector.of(values.apply(input.index()), size);
+            return Vector.of(tile.values(input.index()), tile.size());
         }
-        Vector column = Vector.allocate(input.type(), size);
-        int[] ids = keyIds.get();
+        Vector column = Vector.allocate(input.type(), tile.size());
+        int[] ids = tile.keyIds();
         for (int row = 0; row < column.size(); row++) {
             if (column.isText()) {
                 column.texts()[row] = keys.stringPart(ids[row], keyPosition);

@@ -2,6 +2,7 @@ package io.surety.operators.graph;
 
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.query.graph.History;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.HeapSize;
@@ -18,6 +19,7 @@ public final class KeyedRows implements Operator {
     private static final int GLOBALS = 1;
 
     private final QueryPlan plan;
+    private final ValueIndexes indexes;
     private final long origin;
     private final long first;
     private final Grant grant;
@@ -31,8 +33,9 @@ public final class KeyedRows implements Operator {
      * @param origin the slide that the partition's blocks start after
      * @param onChangesAtBase told the changes at a base slide before its item, which has every row, is made
      */
-    public KeyedRows(QueryPlan plan, long origin, Consumer<Span> onChangesAtBase, Start start) {
+    public KeyedRows(QueryPlan plan, ValueIndexes indexes, long origin, Consumer<Span> onChangesAtBase, Start start) {
         this.plan = plan;
+        this.indexes = indexes;
         this.origin = origin;
         this.onChangesAtBase = onChangesAtBase;
         this.first = start.first();
@@ -98,6 +101,13 @@ public final class KeyedRows implements Operator {
         return operators == null || operators.changesAtBase().through() <= position;
     }
 
+    @Override
+    public void stop() {
+        if (operators != null) {
+            operators.close();
+        }
+    }
+
     /** Operators that start part-way need the globals of the result that they start from. Null until those have come. */
     private @Nullable KeyedOperators begin(Inputs in) {
         long last = plan.resultThrough(position);
@@ -111,7 +121,7 @@ public final class KeyedRows implements Operator {
                 globals = Globals.decode(known.pieces().getFirst().value());
             }
         }
-        KeyedOperators begun = new KeyedOperators(plan, in.blocks(), origin, first + 1, position, globals);
+        KeyedOperators begun = new KeyedOperators(plan, in.blocks(), indexes, origin, first + 1, position, globals);
         operators = begun;
         if (checkpoint != null) {
             begun.restore(checkpoint);

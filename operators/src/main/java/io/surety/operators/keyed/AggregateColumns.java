@@ -10,8 +10,10 @@ import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.operators.keyed.aggregate.Counts;
 import io.surety.operators.keyed.aggregate.Extremes;
 import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.aggregate.WindowReadings;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.keyed.ordered.OrderedCounts;
-import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.keyed.threshold.Motion;
 import io.surety.operators.keyed.threshold.Thresholds;
 import io.surety.operators.stage.GroupFailures;
 import io.surety.query.plan.Expression;
@@ -65,7 +67,7 @@ final class AggregateColumns {
     private final QueryPlan query;
     private final BlockWindow window;
     private final GroupSet touched;
-    private final BandLimits limits;
+    private final ValueIndexes indexes;
     private final List<Column> columns = new ArrayList<>();
     private final List<Comparison> comparisons = new ArrayList<>();
     private final List<Aggregator> finished = new ArrayList<>();
@@ -76,12 +78,13 @@ final class AggregateColumns {
     private Measure everyReading = Measure.EVERY_READING;
     private boolean nullnessChanged;
 
-    AggregateColumns(WindowAggregation plan, QueryPlan query, BlockWindow window, GroupSet touched, BandLimits limits) {
+    AggregateColumns(
+            WindowAggregation plan, QueryPlan query, BlockWindow window, GroupSet touched, ValueIndexes indexes) {
         this.plan = plan;
         this.query = query;
         this.window = window;
         this.touched = touched;
-        this.limits = limits;
+        this.indexes = indexes;
         for (WindowAggregate aggregate : plan.aggregates()) {
             columns.add(columnOf(aggregate).failingWith(window.failuresOf(aggregate.measure())));
         }
@@ -152,6 +155,10 @@ final class AggregateColumns {
         return more;
     }
 
+    void close() {
+        comparisons.forEach(comparison -> comparison.thresholds.close());
+    }
+
     private Column columnOf(WindowAggregate aggregate) {
         Measure measure = aggregate.measure();
         return switch (aggregate.kind()) {
@@ -194,8 +201,16 @@ final class AggregateColumns {
 
     private Column comparisonOf(WindowAggregate aggregate) {
         Measure measure = aggregate.measure();
+        WindowReadings readings = window.readingsOf(measure);
         Thresholds thresholds = register(
-                measure, new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), limits));
+                measure,
+                new Thresholds(
+                        Quantile.of(aggregate.quantile()),
+                        Motion.of(Objects.requireNonNull(aggregate.bound()).value(), query, plan.windowSeconds()),
+                        readings,
+                        plan.windowSeconds(),
+                        indexes.open(plan, measure, readings),
+                        window.beforeGrowth()));
         Comparison comparison = new Comparison(aggregate, thresholds);
         comparisons.add(comparison);
         return new Column(

@@ -2,63 +2,64 @@ package io.surety.operators.keyed;
 
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
-import io.surety.operators.expression.Readings;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.Bookmark;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Restorable;
 import io.surety.operators.keyed.aggregate.WindowReadings;
+import io.surety.operators.keyed.aggregate.WindowReadings.Feeding;
+import io.surety.operators.keyed.aggregate.WindowReadings.Tap;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.stage.GroupFailures;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
-import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.WindowAggregation;
-import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.HashKeyTable;
+import io.surety.storage.block.Tiles;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slides a window over the blocks, and hands the readings that enter and expire to accumulators. Each block is read and
- * evaluated before anything changes, so a read that throws leaves everything as it was.
+ * Slides a window over the blocks, and hands the readings that enter and expire to accumulators. Each stretch of a block
+ * is read before anything changes, so a read that throws leaves everything as it was.
  */
 final class BlockWindow {
     /** Fetching any part of a block costs about as much as counting this many readings. */
     private static final int WORK_PER_READ = 1500;
 
-    private static final int WORK_PER_EXPRESSION = 4;
-    private static final int WORK_PER_VALUE_GROUP = 32;
-    private static final Vector NO_VALUES = Vector.of(new long[0], 0);
-
     private final WindowAggregation plan;
     private final BlockSource blocks;
     private final long origin;
     private final Grouping grouping;
+    private final Measuring measuring;
     private final GroupSet touched;
     private final LongConsumer beforeGrowth;
-    private final int sortColumn;
     private final Map<Measure, List<Accumulator>> accumulatorsByMeasure = new LinkedHashMap<>();
+    // Those who tap one measure share an index, so one will do.
+    private final Map<Measure, Tap> taps = new LinkedHashMap<>();
+    private final Map<Measure, Feeding> feedings = new LinkedHashMap<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
     private final Map<Measure, GroupFailures> failuresByMeasure = new LinkedHashMap<>();
     private final List<GroupFailures> failuresByValueGroup;
     private boolean failuresChanged;
-    // The accumulators hold the blocks in (expiredThrough, enteredThrough]. If there are any, the last is at the end.
-    private long expiredThrough;
-    private long enteredThrough;
+    // The accumulators hold what lies between these. If that is anything, it ends with a block.
+    private Bookmark expired;
+    private Bookmark entered;
+    private long readingsOfSlide;
+    private long readingsOfLastSlide;
     private int groupCapacity;
 
     /**
@@ -78,11 +79,11 @@ final class BlockWindow {
         this.origin = origin;
         this.grouping = grouping;
         this.touched = touched;
-        sortColumn = -1;
+        measuring = new Measuring(plan, blocks);
         failuresByValueGroup =
                 plan.valueGroups().stream().map(_ -> new GroupFailures()).toList();
-        expiredThrough = origin;
-        enteredThrough = origin;
+        expired = Bookmark.after(origin);
+        entered = expired;
     }
 
     void register(Measure measure, Accumulator accumulator) {
@@ -107,6 +108,10 @@ final class BlockWindow {
         return changed;
     }
 
+    LongConsumer beforeGrowth() {
+        return beforeGrowth;
+    }
+
     List<Accumulator> accumulators() {
         return accumulators;
     }
@@ -126,7 +131,7 @@ final class BlockWindow {
     }
 
     boolean isEmpty() {
-        return enteredThrough == expiredThrough;
+        return entered.equals(expired);
     }
 
     /** Why some reading in the window could not be evaluated, if one could not. */
@@ -141,51 +146,53 @@ final class BlockWindow {
 
     /** The first closed slide with readings that is still to enter the window that ends at {@code end}, or a later one. */
     long nextToEnter(long end) {
-        return blocks.nextBlock(Math.max(enteredThrough, end - plan.windowSeconds()));
+        return blocks.nextBlock(Math.max(entered.through(), end - plan.windowSeconds()));
     }
 
     /** Works towards the window that ends at {@code end}, and says whether it holds all of it that has closed. */
     boolean slideTo(long end, Slice slice) {
         long start = end - plan.windowSeconds();
         while (digest(slice)) {
-            long oldest = expiredThrough < start ? nextHeld(expiredThrough) : Long.MAX_VALUE;
+            long oldest =
+                    expired.through() < start && !entered.isPartway() ? nextHeld(expired.through()) : Long.MAX_VALUE;
             if (oldest <= start) {
                 if (slice.isOver()) {
                     return false;
                 }
-                apply(oldest, -1, slice);
-                expiredThrough = oldest;
+                expired = apply(oldest, expired, -1, slice);
                 continue;
             }
-            expiredThrough = Math.max(expiredThrough, start);
-            enteredThrough = Math.max(enteredThrough, start);
-            long next = enteredThrough < end ? blocks.nextBlock(enteredThrough) : Long.MAX_VALUE;
+            if (!entered.isPartway()) {
+                expired = expired.atLeast(start);
+                entered = entered.atLeast(start);
+            }
+            long next = entered.through() < end ? blocks.nextBlock(entered.through()) : Long.MAX_VALUE;
             if (next > end || slice.isOver()) {
                 return next > end;
             }
-            apply(next, 1, slice);
-            enteredThrough = next;
+            entered = apply(next, entered, 1, slice);
         }
         return false;
     }
 
     /** Whether blocks from before the window that ends at {@code end} are still to expire. */
     boolean holdsOlderBlocks(long end) {
-        return !isEmpty() && expiredThrough < end - plan.windowSeconds();
+        return !isEmpty() && expired.through() < end - plan.windowSeconds();
     }
 
     /** Whether a checkpoint now would lead to the window that ends at {@code end}, or a later one. */
     boolean canWrite(long end) {
         return grouping.isStable()
-                && enteredThrough <= end
-                && expiredThrough <= Math.max(origin, end - plan.windowSeconds())
+                && isBetweenSlides()
+                && entered.through() <= end
+                && expired.through() <= Math.max(origin, end - plan.windowSeconds())
                 && !isEmpty()
                 && failure() == null
                 && accumulators.stream().allMatch(Restorable.class::isInstance);
     }
 
     void write(ByteWriter out) {
-        out.putSigned(expiredThrough).putSigned(enteredThrough).putVarint(groupCapacity);
+        out.putSigned(expired.through()).putSigned(entered.through()).putVarint(groupCapacity);
         accumulators.forEach(accumulator -> ((Restorable) accumulator).write(out));
     }
 
@@ -195,8 +202,8 @@ final class BlockWindow {
         long savedEntered = in.getSigned();
         long start = end - plan.windowSeconds();
         if (start - savedExpired < savedEntered - start) {
-            expiredThrough = savedExpired;
-            enteredThrough = savedEntered;
+            expired = Bookmark.after(savedExpired);
+            entered = Bookmark.after(savedEntered);
             makeRoom(accumulators.isEmpty() ? in.getCount(2 * HashKeyTable.MAX_KEYS) : PackedLongs.readCount(in));
             accumulators.forEach(accumulator -> ((Restorable) accumulator).restore(in));
             touched.addEverything();
@@ -205,25 +212,85 @@ final class BlockWindow {
 
     /** Lets an accumulator of a measure read the window again. */
     WindowReadings readingsOf(Measure measure) {
-        return new WindowReadings() {
-            @Override
-            public long nextBlock(long after) {
-                return nextHeld(Math.max(after, expiredThrough));
-            }
+        return new Rereading(measure);
+    }
 
-            @Override
-            public GroupedValues between(long slide, long low, long high, Slice slice) {
-                Block block = blocks.read(slide);
-                slice.spend(WORK_PER_READ + (long) block.size());
-                Vector values = evaluate(measure, block, slice);
-                int[] groups = grouping.groupsOf(block, valueGroups(block, slice), 0);
-                return select(measure, block, groups, values);
-            }
-        };
+    private final class Rereading implements WindowReadings {
+        private final Measure measure;
+
+        Rereading(Measure measure) {
+            this.measure = measure;
+        }
+
+        @Override
+        public void tap(Tap tap) {
+            taps.putIfAbsent(measure, tap);
+        }
+
+        @Override
+        public long after() {
+            return expired.through();
+        }
+
+        @Override
+        public long through() {
+            return entered.through();
+        }
+
+        @Override
+        public boolean isBetweenSlides() {
+            return BlockWindow.this.isBetweenSlides();
+        }
+
+        @Override
+        public int idLimit() {
+            return blocks.keys().idLimit();
+        }
+
+        @Override
+        public long nextBlock(long after) {
+            return nextHeld(Math.max(after, after()));
+        }
+
+        @Override
+        public Bookmark read(long slide, Bookmark from, Slice slice, Consumer<GroupedValues> sink) {
+            return readStretch(slide, from, slice, tile -> {
+                int[] groups = grouping.groupsOf(tile, measuring.valueGroups(tile, slice), 0);
+                sink.accept(measuring.select(tile, groups, measuring.evaluate(measure, tile, slice)));
+            });
+        }
+
+        @Override
+        public Bookmark readByKey(long slide, Bookmark from, Slice slice, Consumer<GroupedValues> sink) {
+            return readStretch(
+                    slide,
+                    from,
+                    slice,
+                    tile -> sink.accept(measuring.select(tile, null, measuring.evaluate(measure, tile, slice))));
+        }
+
+        @Override
+        public void toGroups(int[] ids, int count) {
+            grouping.toGroups(ids, count);
+        }
+    }
+
+    private boolean isBetweenSlides() {
+        return !expired.isPartway() && !entered.isPartway();
+    }
+
+    private Bookmark readStretch(long slide, Bookmark from, Slice slice, Consumer<Tiles> sink) {
+        Tiles tiles = blocks.readTiles(slide, from.tile(), from.tile() + Bookmark.STRETCH_TILES);
+        slice.spend(WORK_PER_READ);
+        while (tiles.next()) {
+            sink.accept(tiles);
+            slice.spend(tiles.size());
+        }
+        return from.next(slide, blocks.keys().idLimit());
     }
 
     private long nextHeld(long after) {
-        return after < enteredThrough ? blocks.nextBlock(after) : Long.MAX_VALUE;
+        return after < entered.through() ? blocks.nextBlock(after) : Long.MAX_VALUE;
     }
 
     private boolean digest(Slice slice) {
@@ -235,21 +302,39 @@ final class BlockWindow {
         return true;
     }
 
-    private void apply(long slide, int delta, Slice slice) {
-        Block block = blocks.read(slide);
-        List<Vector> valueGroups = valueGroups(block, slice);
-        List<Vector> measured = new ArrayList<>();
-        for (Measure measure : accumulatorsByMeasure.keySet()) {
-            measured.add(evaluate(measure, block, slice));
+    private Bookmark apply(long slide, Bookmark from, int delta, Slice slice) {
+        touched.expect(readingsOfLastSlide);
+        feedings.clear();
+        if (delta > 0) {
+            taps.forEach((measure, tap) -> feedings.put(measure, tap.begin(slide, from, slice)));
         }
-        int[] groups = grouping.groupsOf(block, valueGroups, delta);
+        Bookmark next = readStretch(slide, from, slice, tile -> apply(slide, tile, delta, slice));
+        feedings.values().forEach(feeding -> feeding.finish(next));
+        if (!next.isPartway()) {
+            readingsOfLastSlide = readingsOfSlide;
+            readingsOfSlide = 0;
+        }
+        return next;
+    }
+
+    private void apply(long slide, Tiles tile, int delta, Slice slice) {
+        List<Vector> valueGroups = measuring.valueGroups(tile, slice);
+        int[] groups = grouping.groupsOf(tile, valueGroups, delta);
         makeRoom(grouping.groupLimit());
-        touched.addAll(groups, block.size());
-        int index = 0;
+        readingsOfSlide += tile.size();
+        if (touched.size() < groupCapacity) {
+            touched.addAll(Measuring.orKeys(groups, tile), tile.size());
+        }
         for (Map.Entry<Measure, List<Accumulator>> entry : accumulatorsByMeasure.entrySet()) {
-            Vector values = measured.get(index++);
-            countFailures(values, groups, delta, failuresOf(entry.getKey()));
-            GroupedValues readings = select(entry.getKey(), block, groups, values);
+            Vector values = measuring.evaluate(entry.getKey(), tile, slice);
+            if (!values.allValues()) {
+                countFailures(values, Measuring.orKeys(groups, tile), delta, failuresOf(entry.getKey()));
+            }
+            GroupedValues readings = measuring.select(tile, groups, values);
+            Feeding feeding = feedings.isEmpty() ? null : feedings.get(entry.getKey());
+            if (feeding != null) {
+                feeding.accept(groups == null ? readings : measuring.select(tile, null, values));
+            }
             for (Accumulator accumulator : entry.getValue()) {
                 if (delta > 0) {
                     long suddenBytes = accumulator.suddenBytes(readings);
@@ -263,9 +348,9 @@ final class BlockWindow {
             }
         }
         for (int part = 0; part < valueGroups.size(); part++) {
-            countFailures(valueGroups.get(part), groups, delta, failuresByValueGroup.get(part));
+            countFailures(valueGroups.get(part), Measuring.orKeys(groups, tile), delta, failuresByValueGroup.get(part));
         }
-        slice.spend(WORK_PER_READ + (long) block.size() * accumulators.size());
+        slice.spend((long) tile.size() * (accumulators.size() - 1));
     }
 
     private void makeRoom(int groupLimit) {
@@ -283,28 +368,6 @@ final class BlockWindow {
                 + accumulators.stream().mapToLong(Accumulator::bytesPerGroup).sum();
     }
 
-    /** Leaves the plain sort column undecoded, since most of its users need little of it. */
-    private Vector evaluate(Measure measure, Block block, Slice slice) {
-        boolean unfiltered = isUnfiltered(measure);
-        if (unfiltered && (measure.value() == null || isSorted(measure))) {
-            return NO_VALUES;
-        }
-        if (!unfiltered || !(measure.value() instanceof Expression.Input)) {
-            slice.spend((long) WORK_PER_EXPRESSION * block.size());
-        }
-        return new Readings(blocks.schema(), block, blocks.keys()).measure(measure, plan.where());
-    }
-
-    private List<Vector> valueGroups(Block block, Slice slice) {
-        List<Vector> values = new ArrayList<>();
-        for (Expression value : plan.valueGroups()) {
-            values.add(new Readings(blocks.schema(), block, blocks.keys())
-                    .measure(new Measure(value, null), plan.where()));
-            slice.spend((long) WORK_PER_VALUE_GROUP * block.size());
-        }
-        return values;
-    }
-
     private void countFailures(Vector values, int[] groups, int delta, GroupFailures counts) {
         for (int i = 0; !values.allValues() && i < values.size(); i++) {
             Failure failure = values.failure(i);
@@ -317,41 +380,5 @@ final class BlockWindow {
 
     private Stream<GroupFailures> allFailures() {
         return Stream.concat(failuresByMeasure.values().stream(), failuresByValueGroup.stream());
-    }
-
-    private boolean isUnfiltered(Measure measure) {
-        return measure.filter() == null && plan.where() == null;
-    }
-
-    private boolean isSorted(Measure measure) {
-        return measure.value() instanceof Expression.Input input && input.index() == sortColumn;
-    }
-
-    /** Leaves out the readings that have no value. */
-    private GroupedValues select(Measure measure, Block block, int[] groups, Vector values) {
-        int size = block.size();
-        boolean sorted = isSorted(measure);
-        if (sorted && isUnfiltered(measure)) {
-            return GroupedValues.ofSortColumn(block, sortColumn, groups);
-        }
-        if (values.isText()) {
-            int[] rows = IntStream.range(0, size).filter(values::hasValue).toArray();
-            return GroupedValues.ofTexts(
-                    rows.length,
-                    Arrays.stream(rows).map(row -> groups[row]).toArray(),
-                    Arrays.stream(rows).mapToObj(row -> values.texts()[row]).toArray(String[]::new));
-        }
-        if (values.allValues()) {
-            return new GroupedValues(size, groups, values.numbers(), sorted);
-        }
-        int[] keptGroups = new int[size];
-        long[] keptValues = new long[size];
-        int kept = 0;
-        for (int i = 0; i < size; i++) {
-            keptGroups[kept] = groups[i];
-            keptValues[kept] = values.numbers()[i];
-            kept += values.hasValue(i) ? 1 : 0;
-        }
-        return new GroupedValues(kept, keptGroups, keptValues, sorted);
     }
 }

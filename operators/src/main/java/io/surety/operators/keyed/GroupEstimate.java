@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.keyed.threshold.Motion;
 import io.surety.operators.rows.ProjectionCheck;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
@@ -17,13 +18,19 @@ import java.util.Objects;
  * @param bytesPerGroup where the window has value groups, each distinct value of each group is one
  * @param quantileMeasures how many copies of the values it keeps for quantiles
  * @param distinctMeasures and for distinct counts
+ * @param indexedMeasures and on disk, for comparisons with a quantile
  */
-public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long distinctMeasures) {
+public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long distinctMeasures, long indexedMeasures) {
     /** For each distinct value of each group, at worst. */
     public static final int QUANTILE_BYTES_PER_VALUE = 12;
 
     public static final int DISTINCT_BYTES_PER_VALUE = 40;
+    public static final int INDEX_BYTES_PER_READING = 3;
 
+    /** Of the readings, while a threshold moves little. */
+    public static final double INDEXED_SHARE = 1 / 8.0;
+
+    private static final int RUNG_BYTES = 160;
     private static final int INDEX_BYTES = 32;
     private static final int TREE_ENTRY_BYTES = 48;
     private static final int QUANTILE_LOG_BYTES = 1_100;
@@ -46,6 +53,10 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                 + quantiles * QUANTILE_LOG_BYTES;
         for (WindowAggregate aggregate : window.aggregates()) {
             bytes += bytesOf(aggregate.kind(), (double) window.windowSeconds() / plan.slideSeconds());
+            WindowAggregate.Bound bound = aggregate.bound();
+            bytes += bound != null && Motion.of(bound.value(), plan, window.windowSeconds()) == Motion.LEAPS
+                    ? RUNG_BYTES
+                    : 0;
         }
         for (KeyedPlan.Feed feed : keyed.feeds()) {
             bytes += feed.window() == windowIndex ? bytesOf(feed, width, text) : 0;
@@ -54,7 +65,11 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                 .anyMatch(stage -> stage instanceof Stage.Select select && keepsInput(select))) {
             bytes += objectBytes(width, text);
         }
-        return new GroupEstimate(bytes, quantiles, measures(window, WindowAggregate.Kind.COUNT_DISTINCT));
+        return new GroupEstimate(
+                bytes,
+                quantiles,
+                measures(window, WindowAggregate.Kind.COUNT_DISTINCT),
+                measures(window, WindowAggregate.Kind.QUANTILE_EXCEEDS));
     }
 
     private static long measures(WindowAggregation window, WindowAggregate.Kind kind) {
@@ -70,7 +85,8 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
             case COUNT -> 16;
             case SUM, AVG -> 32;
             case COUNT_DISTINCT -> 128;
-            case QUANTILE, QUANTILE_EXCEEDS -> 300;
+            case QUANTILE -> 300;
+            case QUANTILE_EXCEEDS -> 64;
             case MIN, MAX -> 64 + (long) (40 * Math.sqrt(resultsInWindow));
         };
     }

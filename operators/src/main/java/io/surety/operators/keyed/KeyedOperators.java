@@ -4,7 +4,7 @@ import io.surety.operators.Globals;
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
-import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.rows.PartitionRows;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -61,19 +61,25 @@ public final class KeyedOperators {
      * @param globals the globals of the last result at or before {@code position}
      */
     public KeyedOperators(
-            QueryPlan plan, BlockSource blocks, long origin, long firstResult, long position, Globals globals) {
-        this(plan, blocks, origin, firstResult, position, globals, SLICE_READINGS, BandLimits.DEFAULT);
+            QueryPlan plan,
+            BlockSource blocks,
+            ValueIndexes indexes,
+            long origin,
+            long firstResult,
+            long position,
+            Globals globals) {
+        this(plan, blocks, indexes, origin, firstResult, position, globals, SLICE_READINGS);
     }
 
     KeyedOperators(
             QueryPlan plan,
             BlockSource blocks,
+            ValueIndexes indexes,
             long origin,
             long firstResult,
             long position,
             Globals globals,
-            long sliceReadings,
-            BandLimits limits) {
+            long sliceReadings) {
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed(), "the plan has no keyed operators");
         this.plan = plan;
         this.firstResult = resultFrom(plan, firstResult);
@@ -82,7 +88,7 @@ public final class KeyedOperators {
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
         failsAtOnce = plan.failsAtOnceAt(plan.resultThrough(position));
         windows = keyed.windows().stream()
-                .map(window -> new WindowRows(window, plan, blocks, origin, limits, this::requireRoom, failsAtOnce))
+                .map(window -> new WindowRows(window, plan, blocks, origin, indexes, this::requireRoom, failsAtOnce))
                 .toList();
         rows = new PartitionRows(plan, failsAtOnce);
         if (position >= this.firstResult) {
@@ -136,6 +142,11 @@ public final class KeyedOperators {
             more |= window.prepareThresholds(slice);
         }
         return more;
+    }
+
+    /** Lets go of the indexes, which they share with other tasks. Operators that are dropped must be closed. */
+    public void close() {
+        windows.forEach(WindowRows::close);
     }
 
     /** The changes at the newest base slide. They are known before its item, which has every row. */

@@ -8,7 +8,7 @@ import io.surety.operators.keyed.AggregateColumns.Column;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.group.Grouping;
-import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.GroupFailures;
 import io.surety.operators.stage.Row;
@@ -52,14 +52,14 @@ final class WindowRows {
             QueryPlan query,
             BlockSource blocks,
             long origin,
-            BandLimits limits,
+            ValueIndexes indexes,
             LongConsumer beforeGrowth,
             boolean failsAtOnce) {
         this.failsAtOnce = failsAtOnce;
         keyCount = plan.keyPositions().size() + plan.valueGroups().size();
         grouping = Grouping.of(plan, blocks);
         window = new BlockWindow(plan, blocks, origin, grouping, touched, beforeGrowth);
-        aggregates = new AggregateColumns(plan, query, window, touched, limits);
+        aggregates = new AggregateColumns(plan, query, window, touched, indexes);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
         failures = new Failed[plan.valueGroups().size() + nulls.length];
@@ -108,6 +108,10 @@ final class WindowRows {
     /** Takes in what has closed of the next result's window, and says whether that is done. */
     boolean slideTo(long windowEnd, Slice slice) {
         return window.slideTo(windowEnd, slice);
+    }
+
+    void close() {
+        aggregates.close();
     }
 
     /** Says whether more is waiting. */

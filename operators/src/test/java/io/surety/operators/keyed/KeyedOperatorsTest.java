@@ -3,7 +3,7 @@ package io.surety.operators.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.operators.Globals;
-import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.rows.RowChanges;
 import io.surety.operators.stage.Row;
 import io.surety.query.plan.QueryPlan;
@@ -25,7 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyedOperatorsTest {
     private static final int MAX_PREPARES = 500;
-    private static final BandLimits TINY_BAND = new BandLimits(600, 600, 4, 8);
+    private static final int TINY_RUNS = 20;
+
+    private final IndexDisk disk = new IndexDisk();
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 100));
@@ -54,7 +56,7 @@ class KeyedOperatorsTest {
         blocks.closeThrough(2 * later);
         QueryPlan plan = Plans.of(1, List.of(Plans.byKey(10, Kind.SUM, Plans.LOAD)));
 
-        Span changes = new KeyedOperators(plan, blocks, 0, 1, 0, Globals.ofEmptyWindows(plan))
+        Span changes = new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 0, Globals.ofEmptyWindows(plan))
                 .advance(Span.empty(0, 2 * later));
 
         assertThat(changes.through()).isEqualTo(2 * later);
@@ -73,7 +75,8 @@ class KeyedOperatorsTest {
         SampleBlocks blocks = new SampleBlocks(slides, 0, new SplittableRandom(0), 0);
         blocks.closeThrough(300);
         QueryPlan plan = Plans.of(1, List.of(Plans.byKey(10, Kind.SUM, Plans.LOAD)));
-        KeyedOperators operators = new KeyedOperators(plan, blocks, 0, 1, 299, Globals.ofEmptyWindows(plan));
+        KeyedOperators operators =
+                new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 299, Globals.ofEmptyWindows(plan));
         prepare(operators, MAX_PREPARES);
 
         assertThat(operators.advance(Span.empty(299, 300)).through()).isEqualTo(299);
@@ -111,8 +114,8 @@ class KeyedOperatorsTest {
         QueryPlan plan = Plans.of(1, List.of(Plans.byKey(300, Kind.QUANTILE_EXCEEDS, Plans.LOAD)));
         Scenario scenario = new Scenario(slides, globals, 0, seconds);
         SampleBlocks blocks = new SampleBlocks(slides, 0, random, 0);
-        KeyedOperators operators = new KeyedOperators(
-                plan, blocks, 0, 1, 0, Globals.ofEmptyWindows(plan), 1 << 30, new BandLimits(30_000, 30_000, 64, 64));
+        KeyedOperators operators =
+                new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 0, Globals.ofEmptyWindows(plan), 1 << 30);
         for (long slide = 1; slide <= seconds; slide++) {
             blocks.closeThrough(slide);
             assertThat(operators.advance(scenario.span(plan, slide - 1, slide)).through())
@@ -133,13 +136,13 @@ class KeyedOperatorsTest {
         blocks.closeThrough(205);
         QueryPlan plan = Plans.of(1, List.of(Plans.byKey(100, Kind.SUM, Plans.LOAD)));
         Globals globals = Globals.ofEmptyWindows(plan);
-        KeyedOperators first = new KeyedOperators(plan, blocks, 0, 1, 199, globals);
+        KeyedOperators first = new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 199, globals);
         first.advance(Span.empty(199, 200));
         byte[] checkpoint = first.checkpoint();
         Span expected = first.advance(Span.empty(200, 205));
         long readBefore = blocks.readingsRead();
 
-        KeyedOperators second = new KeyedOperators(plan, blocks, 0, 1, 204, globals);
+        KeyedOperators second = new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 204, globals);
         second.restore(checkpoint);
         assertThat(second.needsOlderBlocks()).isTrue();
         Span changes = second.advance(Span.empty(204, 205));
@@ -157,8 +160,10 @@ class KeyedOperatorsTest {
         assertThat(items.keySet())
                 .allMatch(slide -> slide >= firstResult && slide % plan.slideSeconds() == plan.offsetSeconds());
         checkRows(plan, scenario, firstResult, items);
-        assertThat(run(plan, scenario, firstResult, random, true)).containsExactlyEntriesOf(items);
-        assertThat(runFromCheckpoints(plan, scenario, firstResult, random)).containsExactlyEntriesOf(items);
+        for (QueryPlan each : List.of(plan, Plans.withGlobalOver(3600, plan))) {
+            assertThat(run(each, scenario, firstResult, random, true)).containsExactlyEntriesOf(items);
+            assertThat(runFromCheckpoints(each, scenario, firstResult, random)).containsExactlyEntriesOf(items);
+        }
     }
 
     /** Restarts every few slides, from the last of the checkpoints that it takes now and then. */
@@ -167,11 +172,12 @@ class KeyedOperatorsTest {
         NavigableMap<Long, byte[]> items = new TreeMap<>();
         SampleBlocks blocks = new SampleBlocks(scenario.slides(), scenario.origin(), random, 0);
         byte[] checkpoint = null;
+        IndexDisk disk = new IndexDisk();
         long position = scenario.origin();
         while (position < scenario.end()) {
             Globals globals = scenario.globalsAt(plan, plan.resultThrough(position));
             KeyedOperators operators = new KeyedOperators(
-                    plan, blocks, scenario.origin(), firstResult, position, globals, 4000, TINY_BAND);
+                    plan, blocks, disk.indexes(TINY_RUNS), scenario.origin(), firstResult, position, globals, 4000);
             if (checkpoint != null) {
                 operators.restore(checkpoint);
             }
@@ -191,11 +197,12 @@ class KeyedOperatorsTest {
         return items;
     }
 
-    /** A troubled run has restarts, holes, tiny slices, a tiny band and spans of any length. */
+    /** A troubled run has restarts, holes, tiny slices, tiny runs and spans of any length. */
     private static NavigableMap<Long, byte[]> run(
             QueryPlan plan, Scenario scenario, long firstResult, SplittableRandom random, boolean troubled) {
         NavigableMap<Long, byte[]> items = new TreeMap<>();
         long position = scenario.origin();
+        ValueIndexes indexes = new IndexDisk().indexes(troubled || random.nextBoolean() ? TINY_RUNS : 100_000);
         while (position < scenario.end()) {
             long stop = troubled ? Math.min(scenario.end(), position + random.nextInt(1, 150)) : scenario.end();
             long floor = Math.max(scenario.origin(), KeyedOperators.readsAfter(plan, position));
@@ -203,12 +210,12 @@ class KeyedOperatorsTest {
             KeyedOperators operators = new KeyedOperators(
                     plan,
                     blocks,
+                    indexes,
                     scenario.origin(),
                     firstResult,
                     position,
                     scenario.globalsAt(plan, plan.resultThrough(position)),
-                    troubled ? Plans.pick(random, 50, 4000, 30_000) : 1 << 30,
-                    troubled || random.nextBoolean() ? TINY_BAND : BandLimits.DEFAULT);
+                    troubled ? Plans.pick(random, 50, 4000, 30_000) : 1 << 30);
             while (position < stop) {
                 long through = Math.min(stop, position + Plans.pick(random, 1, 1, 1, 3, 30));
                 blocks.closeThrough(through);
@@ -223,6 +230,7 @@ class KeyedOperatorsTest {
                     assertThat(troubled).isTrue();
                 }
             }
+            operators.close();
         }
         return items;
     }

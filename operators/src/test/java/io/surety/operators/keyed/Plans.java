@@ -65,6 +65,19 @@ final class Plans {
         return new QueryPlan(slideSeconds, List.of(median), new KeyedPlan(windows, feeds), gather, List.of());
     }
 
+    /** The global is otherwise of one second, so that thresholds are expected to leap. */
+    static QueryPlan withGlobalOver(long windowSeconds, QueryPlan plan) {
+        GlobalAggregate own = plan.globals().getFirst();
+        return new QueryPlan(
+                plan.version(),
+                plan.slideSeconds(),
+                plan.offsetSeconds(),
+                List.of(new GlobalAggregate("m", own.kind(), own.measure(), windowSeconds, own.quantile(), BIGINT)),
+                plan.keyed(),
+                plan.gather(),
+                plan.columns());
+    }
+
     static QueryPlan random(SplittableRandom random) {
         long slideSeconds = pick(random, 1, 1, 1, 2, 7);
         List<WindowAggregation> windows = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.List;
 /** A reading of the test stream. */
 record Sample(long timeMs, String site, long device, long load, long extra) {
     static final int TIME = 0;
+    static final int SITE = 1;
     static final int DEVICE = 2;
     static final int LOAD = 3;
     static final int EXTRA = 4;
@@ -19,7 +20,7 @@ record Sample(long timeMs, String site, long device, long load, long extra) {
                     new Column("load", ColumnType.BIGINT),
                     new Column("extra", ColumnType.BIGINT)),
             TIME,
-            List.of(1, DEVICE),
+            List.of(SITE, DEVICE),
             -1,
             1_000_000_000,
             null,

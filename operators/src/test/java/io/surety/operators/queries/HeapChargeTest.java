@@ -7,6 +7,7 @@ import io.surety.operators.Globals;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.keyed.GroupEstimate;
+import io.surety.operators.keyed.IndexDisk;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.platform.sim.SingleMachine;
@@ -152,7 +153,7 @@ class HeapChargeTest {
     }
 
     private static KeyedOperators operators(QueryPlan plan, BlockStore blocks) {
-        return new KeyedOperators(plan, blocks, 0, 1, 0, Globals.ofEmptyWindows(plan));
+        return new KeyedOperators(plan, blocks, new IndexDisk().indexes(), 0, 1, 0, Globals.ofEmptyWindows(plan));
     }
 
     private static void run(KeyedOperators operators, QueryPlan plan) {

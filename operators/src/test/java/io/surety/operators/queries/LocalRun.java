@@ -5,6 +5,7 @@ import io.surety.operators.GlobalsBuilder;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowTotal;
+import io.surety.operators.keyed.IndexDisk;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.RowView;
@@ -174,8 +175,14 @@ final class LocalRun {
         List<Span.Item> encoded = new ArrayList<>();
         globals.forEach((end, values) -> encoded.add(new Span.Item(end, values.encode())));
         Span input = new Span(origin, last, encoded);
-        KeyedOperators operators =
-                new KeyedOperators(plan, blocks, origin, globals.firstKey(), origin, Globals.ofEmptyWindows(plan));
+        KeyedOperators operators = new KeyedOperators(
+                plan,
+                blocks,
+                new IndexDisk().indexes(),
+                origin,
+                globals.firstKey(),
+                origin,
+                Globals.ofEmptyWindows(plan));
         List<Span.Item> items = new ArrayList<>();
         for (long position = origin; position < last; ) {
             Span made = operators.advance(input.slice(position, last));

@@ -2,7 +2,10 @@ package io.surety.operators.keyed.aggregate;
 
 import io.surety.operators.Slice;
 
-/** Every group's state for one aggregate. Slides are removed in the order of adding, with the same readings. */
+/**
+ * Every group's state for one aggregate. A slide comes in pieces. Slides are removed in the order of adding, in the same
+ * pieces.
+ */
 public interface Accumulator {
     /** Makes room for the groups below {@code groupLimit}. */
     void grow(int groupLimit);
@@ -11,7 +14,7 @@ public interface Accumulator {
 
     void remove(long slide, GroupedValues readings);
 
-    /** Continues an add or remove that is too slow for one slice, and says whether the next may follow. */
+    /** Continues adds or removes that are too slow for one slice, and says whether more may follow. */
     default boolean digest(Slice slice) {
         return true;
     }

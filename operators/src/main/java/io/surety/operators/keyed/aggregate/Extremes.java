@@ -20,8 +20,8 @@ public final class Extremes implements Accumulator {
     private final long periodSeconds;
     // Inverting every bit reverses the order of values.
     private final long flip;
-    private long heldSlides;
-    private long rereadThrough = Long.MIN_VALUE;
+    private long heldPieces;
+    private Bookmark reread = Bookmark.after(Long.MIN_VALUE);
     private long wantedThrough = Long.MIN_VALUE;
 
     public Extremes(boolean greatest, WindowReadings window, long windowSeconds, QueryPlan query) {
@@ -42,7 +42,7 @@ public final class Extremes implements Accumulator {
     @Override
     public void add(long slide, GroupedValues readings) {
         offer(whole, slide, startOfPeriod(slide, periodSeconds), readings);
-        if (heldSlides++ == 0 && periodSeconds > slideSeconds) {
+        if (heldPieces++ == 0 && periodSeconds > slideSeconds) {
             // Otherwise the first expiry would have a whole period to read at once.
             wantPeriodFrom(slide);
         }
@@ -55,24 +55,24 @@ public final class Extremes implements Accumulator {
             whole.expire(groups[i], slide);
             oldest.expire(groups[i], slide);
         }
-        heldSlides--;
+        heldPieces--;
         wantPeriodFrom(slide);
     }
 
     @Override
     public boolean catchUp(Slice slice) {
-        while (rereadThrough < wantedThrough) {
-            long slide = window.nextBlock(rereadThrough);
+        while (reread.through() < wantedThrough) {
+            long slide = window.nextBlock(reread.through());
             if (slide > wantedThrough) {
                 return true;
             }
             if (slice.isOver()) {
                 return false;
             }
-            GroupedValues readings = window.between(slide, Long.MIN_VALUE, Long.MAX_VALUE, slice);
-            offer(oldest, slide, startOfPeriod(slide, slideSeconds), readings);
-            rereadThrough = slide;
-            slice.spend((long) WORK_PER_READING * readings.size());
+            reread = window.read(slide, reread, slice, readings -> {
+                offer(oldest, slide, startOfPeriod(slide, slideSeconds), readings);
+                slice.spend((long) WORK_PER_READING * readings.size());
+            });
         }
         return true;
     }

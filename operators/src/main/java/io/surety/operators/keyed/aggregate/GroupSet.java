@@ -30,8 +30,13 @@ public final class GroupSet {
         }
     }
 
+    /** Gives up tracking if so many more would make that dearer than looking at all. */
+    public void expect(long count) {
+        everything |= tracked + count >= groupLimit / GROUPS_PER_READING;
+    }
+
     public void addAll(int[] groups, int count) {
-        everything |= count >= groupLimit / GROUPS_PER_READING;
+        expect(count);
         for (int i = 0; i < count && !everything; i++) {
             add(groups[i]);
         }

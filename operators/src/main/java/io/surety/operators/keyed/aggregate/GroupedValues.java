@@ -1,38 +1,33 @@
 package io.surety.operators.keyed.aggregate;
 
-import io.surety.storage.block.Block;
-import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
+import io.surety.storage.block.Tiles;
+import org.jspecify.annotations.Nullable;
 
-/** The readings of one slide that count for an aggregate. The arrays are borrowed, and may be longer than the size. */
+/** The readings of one tile that count for an aggregate. The arrays are borrowed, and may be longer than the size. */
 public final class GroupedValues {
+    private static final String[] NO_TEXTS = {};
+
     private final int size;
     private final int[] groups;
-    private final Supplier<long[]> values;
-    private final IntToLongFunction valueByRow;
-    private final boolean sorted;
-    private String[] texts = {};
+    private final long[] values;
+    private String[] texts = NO_TEXTS;
+    private @Nullable Tiles wholeTile;
 
-    public GroupedValues(int size, int[] groups, long[] values, boolean sorted) {
-        this(size, groups, () -> values, row -> values[row], sorted);
-    }
-
-    private GroupedValues(
-            int size, int[] groups, Supplier<long[]> values, IntToLongFunction valueByRow, boolean sorted) {
+    public GroupedValues(int size, int[] groups, long[] values) {
         this.size = size;
         this.groups = groups;
         this.values = values;
-        this.valueByRow = valueByRow;
-        this.sorted = sorted;
     }
 
-    /** All of the column that a block is sorted by. Only the values that are asked for are decoded. */
-    public static GroupedValues ofSortColumn(Block block, int column, int[] groups) {
-        return new GroupedValues(block.size(), groups, block.column(column), false);
+    /** All of a tile's readings, with each key as a group. */
+    public static GroupedValues ofWholeTile(Tiles tile, long[] values) {
+        GroupedValues readings = new GroupedValues(tile.size(), new int[0], values);
+        readings.wholeTile = tile;
+        return readings;
     }
 
     public static GroupedValues ofTexts(int size, int[] groups, String[] texts) {
-        GroupedValues readings = new GroupedValues(size, groups, new long[0], false);
+        GroupedValues readings = new GroupedValues(size, groups, new long[0]);
         readings.texts = texts;
         return readings;
     }
@@ -43,16 +38,11 @@ public final class GroupedValues {
 
     /** Each reading's group. */
     public int[] groups() {
-        return groups;
+        return wholeTile == null ? groups : wholeTile.keyIds();
     }
 
     public long[] values() {
-        return values.get();
-    }
-
-    /** Cheaper than {@link #values} where few are needed. */
-    public long valueAt(int row) {
-        return valueByRow.applyAsLong(row);
+        return values;
     }
 
     /** In place of the value, where that is text. */
@@ -60,23 +50,8 @@ public final class GroupedValues {
         return texts[row];
     }
 
-    /** Whether the values ascend. */
-    public boolean sorted() {
-        return sorted;
-    }
-
-    /** The position of the first value above {@code bound}, among sorted readings. */
-    public int firstAbove(long bound) {
-        if (size == 0 || valueAt(0) > bound) {
-            return 0;
-        }
-        // Steps are powers of two, since a block knows the values at round rows without decoding.
-        int last = 0;
-        for (int step = Integer.highestOneBit(size); step > 0; step >>= 1) {
-            if (last + step < size && valueAt(last + step) <= bound) {
-                last += step;
-            }
-        }
-        return last + 1;
+    /** The tile, if its rows are these and its keys the groups. Its bitmap is then quicker than {@link #groups}. */
+    public @Nullable Tiles wholeTile() {
+        return wholeTile;
     }
 }

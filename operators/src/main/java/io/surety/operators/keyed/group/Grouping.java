@@ -3,9 +3,10 @@ package io.surety.operators.keyed.group;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
 import io.surety.query.plan.WindowAggregation;
-import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.Tiles;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each reading in a window its group. */
 public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, ValueGrouping {
@@ -20,12 +21,15 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     }
 
     /**
-     * Each reading's group, in an array that is valid until the next call.
+     * Each reading's group, in an array that is valid until the next call. Null if that is its key's id.
      *
-     * @param values the plan's value groups, evaluated over the block
-     * @param delta 1 for a block that enters the window, -1 for one that leaves, and 0 for one that is read again
+     * @param values the plan's value groups, evaluated over the tile
+     * @param delta 1 for a tile that enters the window, -1 for one that leaves, and 0 for one that is read again
      */
-    int[] groupsOf(Block block, List<Vector> values, int delta);
+    int @Nullable [] groupsOf(Tiles tile, List<Vector> values, int delta);
+
+    /** Replaces the ids of keys that have readings in the window by their groups. */
+    void toGroups(int[] ids, int count);
 
     /** Every group is below this. */
     int groupLimit();

@@ -3,7 +3,7 @@ package io.surety.operators.keyed.group;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
 import io.surety.storage.HeapSize;
-import io.surety.storage.block.Block;
+import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -22,12 +22,12 @@ final class PartKeyGrouping implements Grouping {
     }
 
     @Override
-    public int[] groupsOf(Block block, List<Vector> values, int delta) {
+    public int[] groupsOf(Tiles tile, List<Vector> values, int delta) {
         groupOfId = IntArrays.grow(groupOfId, columns.idLimit());
         readingsOfId = LongArrays.grow(readingsOfId, columns.idLimit());
-        groups = IntArrays.grow(groups, block.size(), 0);
-        int[] ids = block.keyIds();
-        for (int i = 0, size = block.size(); i < size; i++) {
+        groups = IntArrays.grow(groups, tile.size(), 0);
+        int[] ids = tile.keyIds();
+        for (int i = 0, size = tile.size(); i < size; i++) {
             int id = ids[i];
             long before = readingsOfId[id];
             readingsOfId[id] = before + delta;
@@ -40,6 +40,13 @@ final class PartKeyGrouping implements Grouping {
             groups[i] = groupOfId[id];
         }
         return groups;
+    }
+
+    @Override
+    public void toGroups(int[] ids, int count) {
+        for (int i = 0; i < count; i++) {
+            ids[i] = groupOfId[ids[i]];
+        }
     }
 
     @Override

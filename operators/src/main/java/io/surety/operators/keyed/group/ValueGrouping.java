@@ -3,7 +3,7 @@ package io.surety.operators.keyed.group;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
 import io.surety.storage.HeapSize;
-import io.surety.storage.block.Block;
+import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 
@@ -19,10 +19,10 @@ final class ValueGrouping implements Grouping {
     }
 
     @Override
-    public int[] groupsOf(Block block, List<Vector> values, int delta) {
-        groups = IntArrays.grow(groups, block.size(), 0);
-        int[] ids = block.keyIds();
-        for (int i = 0; i < block.size(); i++) {
+    public int[] groupsOf(Tiles tile, List<Vector> values, int delta) {
+        groups = IntArrays.grow(groups, tile.size(), 0);
+        int[] ids = tile.keyIds();
+        for (int i = 0; i < tile.size(); i++) {
             Row key = columns.newRow(ids[i], columns.count() + values.size());
             for (int part = 0; part < values.size(); part++) {
                 // A value that failed is grouped with the nulls. The window counts it, and marks that group's row.
@@ -36,6 +36,11 @@ final class ValueGrouping implements Grouping {
             numbers.hold(groups[i], delta);
         }
         return groups;
+    }
+
+    @Override
+    public void toGroups(int[] ids, int count) {
+        throw new IllegalStateException("a key has many groups where values are grouped by");
     }
 
     @Override

@@ -2,15 +2,19 @@ package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
-import io.surety.storage.block.Block;
+import io.surety.storage.block.Tiles;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Groups by every key column, so a key's id is its group. Nothing is cached by id, so ids may be recycled. */
 record WholeKeyGrouping(KeyColumns columns) implements Grouping {
     @Override
-    public int[] groupsOf(Block block, List<Vector> values, int delta) {
-        return block.keyIds();
+    public int @Nullable [] groupsOf(Tiles tile, List<Vector> values, int delta) {
+        return null;
     }
+
+    @Override
+    public void toGroups(int[] ids, int count) {}
 
     @Override
     public int groupLimit() {

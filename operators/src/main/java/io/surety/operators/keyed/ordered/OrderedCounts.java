@@ -127,17 +127,19 @@ public final class OrderedCounts implements Accumulator {
     }
 
     private void enqueue(GroupedValues readings, int direction) {
-        if (pendingFrom < pendingSize) {
+        if (pendingFrom == pendingSize) {
+            pendingFrom = 0;
+            pendingSize = 0;
+            pendingDirection = direction;
+        } else if (direction != pendingDirection) {
             throw new IllegalStateException("a slide came before the last one was digested");
         }
-        pendingSize = readings.size();
-        pendingFrom = 0;
-        pendingDirection = direction;
-        deferred.addAll(readings.groups(), pendingSize);
-        pendingGroups = IntArrays.grow(pendingGroups, pendingSize, 0);
-        pendingValues = LongArrays.grow(pendingValues, pendingSize, 0);
-        System.arraycopy(readings.groups(), 0, pendingGroups, 0, pendingSize);
-        System.arraycopy(readings.values(), 0, pendingValues, 0, pendingSize);
+        deferred.addAll(readings.groups(), readings.size());
+        pendingGroups = IntArrays.grow(pendingGroups, pendingSize + readings.size(), pendingSize);
+        pendingValues = LongArrays.grow(pendingValues, pendingSize + readings.size(), pendingSize);
+        System.arraycopy(readings.groups(), 0, pendingGroups, pendingSize, readings.size());
+        System.arraycopy(readings.values(), 0, pendingValues, pendingSize, readings.size());
+        pendingSize += readings.size();
     }
 
     /** What enters goes first, so that no count is ever negative. */

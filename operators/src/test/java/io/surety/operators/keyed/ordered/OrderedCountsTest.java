@@ -32,7 +32,7 @@ class OrderedCountsTest {
         for (int slide = 0; slide < 30; slide++) {
             int size = slide < 18 ? 8000 : 1;
             long[] values = random.longs(size, -spread, slide < 9 ? 0 : spread).toArray();
-            window.add(new GroupedValues(size, new int[size], values, false));
+            window.add(new GroupedValues(size, new int[size], values));
             counts.add(slide, window.getLast());
             assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
             if (window.size() > 8) {
@@ -59,7 +59,7 @@ class OrderedCountsTest {
         long[] values =
                 LongStream.range(0, 100_000).map(row -> row < 70_000 ? 5 : row).toArray();
 
-        counts.add(0, new GroupedValues(values.length, new int[values.length], values, true));
+        counts.add(0, new GroupedValues(values.length, new int[values.length], values));
 
         assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
         assertThat(counts.catchUp(new Slice(Long.MAX_VALUE))).isTrue();
@@ -88,7 +88,7 @@ class OrderedCountsTest {
             level += random.nextInt(150) == 0 ? random.nextLong(-9, 10) * spread : random.nextLong(-2, 3);
             int size = slide % 1500 > 1250 ? 0 : random.nextInt(4);
             long[] values = random.longs(size, level, level + spread).toArray();
-            window.add(new GroupedValues(size, new int[size], values, false));
+            window.add(new GroupedValues(size, new int[size], values));
             counts.add(slide, window.getLast());
             assertThat(counts.digest(endless)).isTrue();
             if (random.nextInt(5) == 0) {

@@ -27,7 +27,7 @@ class SidesTest {
             sides.restore(new ByteReader(checkpoint.toBytes()));
             count(sides, PIVOT + 1, 1);
             assertThat(isAbove(sides)).as("one more above, in round %d", round).isTrue();
-            sides.cross(1, 1);
+            sides.cross(new int[] {1}, 1, 1);
             assertThat(isAbove(sides))
                     .as("that one crossed, in round %d", round)
                     .isFalse();
@@ -49,7 +49,7 @@ class SidesTest {
     }
 
     private static void count(Sides sides, long value, int times) {
-        sides.count(new GroupedValues(1, new int[] {1}, new long[] {value}, true), PIVOT, times);
+        sides.count(new GroupedValues(1, new int[] {1}, new long[] {value}), PIVOT, times);
     }
 
     private static boolean isAbove(Sides sides) {

@@ -1,0 +1,75 @@
+package io.surety.operators.keyed.index;
+
+import io.surety.operators.keyed.aggregate.WindowReadings;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One threshold's use of a period: its cursors, and whether the layers reach far enough around it. */
+final class PeriodView {
+    /** A layer is added when under one part in so many of the period's readings is indexed on a side. */
+    private static final int MARGIN_PARTS = 32;
+
+    private static final int LEAST_MARGIN_PLACES = 4;
+
+    final Period period;
+
+    private final IdentityHashMap<Run, RunCursor> cursors = new IdentityHashMap<>(4);
+    private long cursorBytes;
+    // How many margins the next layer reaches. It doubles, so a period's blocks are read a few times at most.
+    private int reach = 2;
+    // The last review holds while these stay as they are.
+    private @Nullable Ranking reviewed;
+    private Aim reviewedAim = Aim.NEARBY;
+    private int reviewedLosses;
+    private long leastPivot;
+    private long greatestPivot;
+
+    PeriodView(Period period) {
+        this.period = period;
+    }
+
+    RunCursor cursorOf(Run run) {
+        RunCursor cursor = cursors.get(run);
+        if (cursor == null) {
+            cursor = new RunCursor(run);
+            cursors.put(run, cursor);
+            cursorBytes += cursor.heapBytes();
+        }
+        return cursor;
+    }
+
+    long heapBytes() {
+        return cursorBytes;
+    }
+
+    /** Starts a layer if the pivot is near the edge of those there are, and says whether it did. */
+    boolean review(long pivot, Aim aim, WindowReadings window) {
+        Ranking ranking = period.sample().ranking();
+        if (ranking.equals(reviewed)
+                && pivot >= leastPivot
+                && pivot <= greatestPivot
+                && aim.equals(reviewedAim)
+                && period.losses() == reviewedLosses) {
+            return false;
+        }
+        int margin = Math.max(LEAST_MARGIN_PLACES, ranking.size() / MARGIN_PARTS);
+        ValueSet lacking = period.lacking(aim.around(pivot, ranking, margin, margin), window);
+        if (!lacking.isEmpty()) {
+            int below = lacking.ranges().getFirst().low() <= pivot ? reach : 1;
+            int above = lacking.ranges().getLast().high() > pivot ? reach : 1;
+            ValueSet wanted = aim.around(pivot, ranking, below * margin, above * margin);
+            if (!period.addLayer(period.lacking(wanted, window), window)) {
+                return false;
+            }
+            reach = Math.min(MARGIN_PARTS, 2 * reach);
+        }
+        int rank = ranking.atMost(pivot);
+        int slack = margin / 4;
+        leastPivot = rank <= slack ? Long.MIN_VALUE : ranking.get(rank - slack - 1);
+        greatestPivot = rank + slack >= ranking.size() ? Long.MAX_VALUE : ranking.get(rank + slack) - 1;
+        reviewed = ranking;
+        reviewedAim = aim;
+        reviewedLosses = period.losses();
+        return !lacking.isEmpty();
+    }
+}

@@ -1,0 +1,114 @@
+package io.surety.operators.keyed.index;
+
+import io.surety.platform.Disk;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One partition's index of one measure over windows of one length. It holds the periods that its readers' windows meet. */
+final class ValueIndex {
+    private static final int PERIODS_PER_WINDOW = 64;
+    private static final int LEAST_PERIOD_SECONDS = 16;
+    private static final int PERIODS_PER_FILE = 8;
+
+    final int runEntries;
+    Workspace workspace = new Workspace();
+
+    private final Disk disk;
+    private final String directory;
+    private final long windowSeconds;
+    private final long periodSeconds;
+    private final Map<Long, Period> periods = new TreeMap<>();
+    private final Map<String, IndexFile> files = new TreeMap<>();
+    private final List<IndexReader> readers = new ArrayList<>();
+
+    ValueIndex(Disk disk, String directory, long windowSeconds, int runEntries) {
+        this.disk = disk;
+        this.directory = directory;
+        this.windowSeconds = windowSeconds;
+        this.runEntries = runEntries;
+        periodSeconds = Math.max(LEAST_PERIOD_SECONDS, Math.ceilDiv(windowSeconds, PERIODS_PER_WINDOW));
+    }
+
+    void join(IndexReader reader) {
+        readers.add(reader);
+    }
+
+    /** The files stay when the last reader leaves, since a checkpoint may know them. */
+    void leave(IndexReader reader) {
+        if (readers.remove(reader) && readers.isEmpty()) {
+            files.values().forEach(IndexFile::close);
+            files.clear();
+            periods.clear();
+            workspace = new Workspace();
+        }
+    }
+
+    boolean hasReaders() {
+        return !readers.isEmpty();
+    }
+
+    Period periodOf(long slide) {
+        return periods.computeIfAbsent(Math.floorDiv(slide - 1, periodSeconds), number -> {
+            IndexFile file = files.computeIfAbsent(
+                    Long.toString(fileOf(slide)), name -> new IndexFile(disk, directory + "/" + name));
+            return new Period(number * periodSeconds, (number + 1) * periodSeconds, file, this);
+        });
+    }
+
+    /** A window that is still loading counts with all its length. */
+    void dropUnused() {
+        periods.values()
+                .removeIf(period -> readers.stream()
+                        .noneMatch(reader ->
+                                period.through > reader.after() && period.after < reader.after() + windowSeconds));
+        Set<String> used = new TreeSet<>();
+        for (IndexReader reader : readers) {
+            for (long file = fileOf(reader.after() + 1); file <= fileOf(reader.after() + windowSeconds); file++) {
+                used.add(Long.toString(file));
+            }
+        }
+        Set<String> unused = new TreeSet<>(disk.list(directory));
+        unused.addAll(files.keySet());
+        unused.removeAll(used);
+        for (String name : unused) {
+            IndexFile file = files.remove(name);
+            if (file != null) {
+                file.close();
+            }
+            disk.delete(directory + "/" + name);
+        }
+    }
+
+    /** Each reader's share of the heap. */
+    long sharedBytes() {
+        long bytes = workspace.heapBytes();
+        for (Period period : periods.values()) {
+            bytes += period.heapBytes();
+        }
+        return bytes / Math.max(1, readers.size());
+    }
+
+    void write(ByteWriter out) {
+        List<Period> over = periods.values().stream().filter(Period::isOver).toList();
+        out.putVarint(periodSeconds).putVarint(over.size());
+        over.forEach(period -> period.write(out.putSigned(period.through)));
+    }
+
+    void restore(ByteReader in) {
+        if (in.getVarint() == periodSeconds) {
+            for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                periodOf(in.getSigned()).restore(in);
+            }
+        }
+    }
+
+    private long fileOf(long slide) {
+        return Math.floorDiv(slide - 1, periodSeconds * PERIODS_PER_FILE);
+    }
+}

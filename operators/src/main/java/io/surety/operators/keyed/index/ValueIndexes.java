@@ -1,0 +1,82 @@
+package io.surety.operators.keyed.index;
+
+import io.surety.operators.keyed.aggregate.WindowReadings;
+import io.surety.platform.Disk;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregate;
+import io.surety.query.plan.WindowAggregation;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The value indexes at one replica of a partition, on its loop. Tasks that measure the same over equal windows share one. */
+public final class ValueIndexes {
+    /** Sorting and writing so many takes a millisecond or two, and they are all that a layer keeps on the heap. */
+    private static final int RUN_ENTRIES = 100_000;
+
+    private final Disk disk;
+    private final String directory;
+    private final int runEntries;
+    private final Map<String, ValueIndex> byName = new TreeMap<>();
+    private @Nullable List<QueryPlan> lastPlans;
+
+    public ValueIndexes(Disk disk, String directory) {
+        this(disk, directory, RUN_ENTRIES);
+    }
+
+    public ValueIndexes(Disk disk, String directory, int runEntries) {
+        this.disk = disk;
+        this.directory = directory;
+        this.runEntries = runEntries;
+    }
+
+    /** The reader must be closed. */
+    public IndexReader open(WindowAggregation plan, Measure measure, WindowReadings window) {
+        ValueIndex index = byName.computeIfAbsent(
+                nameOf(plan, measure),
+                name -> new ValueIndex(disk, directory + "/" + name, plan.windowSeconds(), runEntries));
+        return new IndexReader(index, window);
+    }
+
+    /** Deletes the indexes that none of these plans uses, once their readers have gone. */
+    public void keepOnly(List<QueryPlan> plans) {
+        if (plans.equals(lastPlans)) {
+            return;
+        }
+        lastPlans = plans;
+        Set<String> unused = new TreeSet<>(disk.list(directory));
+        unused.addAll(byName.keySet());
+        unused.removeAll(plans.stream()
+                .map(QueryPlan::keyed)
+                .filter(Objects::nonNull)
+                .flatMap(keyed -> keyed.windows().stream())
+                .flatMap(window -> window.aggregates().stream()
+                        .filter(aggregate -> aggregate.kind() == WindowAggregate.Kind.QUANTILE_EXCEEDS)
+                        .map(aggregate -> nameOf(window, aggregate.measure())))
+                .collect(Collectors.toSet()));
+        for (String name : unused) {
+            ValueIndex index = byName.get(name);
+            if (index == null || !index.hasReaders()) {
+                byName.remove(name);
+                disk.delete(directory + "/" + name);
+            } else {
+                lastPlans = null;
+            }
+        }
+    }
+
+    private static String nameOf(WindowAggregation plan, Measure measure) {
+        Measure whole = new Measure(measure.value(), Expression.both(plan.where(), measure.filter()));
+        return plan.windowSeconds() + "-"
+                + UUID.nameUUIDFromBytes(whole.toString().getBytes(StandardCharsets.UTF_8));
+    }
+}
