@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import io.surety.simulation.history.Violation;
+import io.surety.simulation.setup.Mode;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -12,9 +13,11 @@ public final class Main {
 
     private Main() {}
 
-    public static void main(String[] args) {
+    public static void main(String[] words) {
+        Mode mode = words.length > 0 && words[0].equals("--pairs") ? Mode.PAIRS : Mode.ANY_FAULTS;
+        String[] args = Arrays.copyOfRange(words, mode == Mode.PAIRS ? 1 : 0, words.length);
         if (args.length < 1 || args.length > 2 || !Arrays.stream(args).allMatch(arg -> arg.matches("\\d{1,18}"))) {
-            System.err.println("usage: simulation/run FIRST_SEED [LAST_SEED]");
+            System.err.println("usage: simulation/run [--pairs] FIRST_SEED [LAST_SEED]");
             System.exit(2);
         }
         long first = Long.parseLong(args[0]);
@@ -25,7 +28,7 @@ public final class Main {
                 .parallel()
                 .forEach(_ -> {
                     for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
-                        Scenario.Outcome outcome = Scenario.run(seed);
+                        Scenario.Outcome outcome = Scenario.run(mode, seed);
                         summary.add(outcome);
                         print(outcome, first == last);
                     }

@@ -8,10 +8,13 @@ import io.surety.simulation.faults.Fault;
 import io.surety.simulation.faults.Faults;
 import io.surety.simulation.faults.Health;
 import io.surety.simulation.faults.Machines;
+import io.surety.simulation.faults.Pairs;
+import io.surety.simulation.faults.Schedule;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.history.Violation;
 import io.surety.simulation.setup.Dice;
+import io.surety.simulation.setup.Mode;
 import io.surety.simulation.setup.Setup;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +39,7 @@ public final class Scenario {
      * @param failure null if it passed
      */
     public record Outcome(
+            Mode mode,
             long seed,
             @Nullable Violation failure,
             long traceHash,
@@ -47,7 +51,7 @@ public final class Scenario {
             return "seed " + seed
                     + (failure == null
                             ? " passed"
-                            : " failed " + failure.getMessage() + "\n  replay: simulation/run " + seed);
+                            : " failed " + failure.getMessage() + "\n  replay: " + mode.command(seed));
         }
     }
 
@@ -55,34 +59,45 @@ public final class Scenario {
     private final Calls calls;
     private final History history;
     private final Machines machines;
-    private final Faults faults;
+    private final Mode mode;
+    private final Schedule faults;
     private final Clients clients;
     private List<String> healthProblems = List.of("no status yet");
 
-    private Scenario(long seed) {
+    private Scenario(Mode mode, long seed) {
+        this.mode = mode;
         SplittableRandom random = new SplittableRandom(~seed);
-        Setup setup = Setup.choose(new Dice(random.split()));
+        Setup setup = Setup.choose(new Dice(random.split()), mode);
         simulation = new Simulation(seed);
         // Row feeds have a base every 300 s, and a run is too short to reach one unless it starts late.
         simulation.runFor(seed % 3 == 0 ? 285_000 : 0);
         SimulatedCluster cluster = new SimulatedCluster(
-                simulation, Collections.nCopies(setup.nodes(), ""), setup.fileSizes(), setup.fanOut(), setup.fanIn());
+                simulation,
+                Collections.nCopies(setup.nodes(), ""),
+                setup.fileSizes(),
+                setup.fanOut(),
+                setup.fanIn(),
+                setup.redundancy());
         calls = new Calls(cluster);
         calls.tell(setup.toString());
         history = new History(setup);
         machines = new Machines(calls, history);
-        faults = new Faults(calls, machines, random);
+        faults = mode == Mode.PAIRS ? new Pairs(calls, machines, history, random) : new Faults(calls, machines, random);
         clients = new Clients(calls, history);
         faults.onStrike(() -> history.faultsAtMs.add(calls.nowMs()));
         machines.onCut(clients::linksWereCut);
     }
 
     public static Outcome run(long seed) {
+        return run(Mode.ANY_FAULTS, seed);
+    }
+
+    public static Outcome run(Mode mode, long seed) {
         Scenario scenario;
         try {
-            scenario = new Scenario(seed);
+            scenario = new Scenario(mode, seed);
         } catch (RuntimeException | AssertionError error) {
-            return new Outcome(seed, Calls.unexpected(error), 0, 0, Map.of(), Map.of());
+            return new Outcome(mode, seed, Calls.unexpected(error), 0, 0, Map.of(), Map.of());
         }
         try {
             scenario.play();
@@ -99,7 +114,7 @@ public final class Scenario {
     private void play() {
         clients.start();
         clients.changeManifestWithin(faults.start(history.setup.fileSizes().snapshotAfterBytes() < 3_000));
-        await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of("a lost node cannot be removed"));
+        await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of(faults.obstacle()));
         calls.tell("the faults are over");
         simulation.runFor(1_000);
         clients.stopSending();
@@ -141,6 +156,12 @@ public final class Scenario {
 
     private Outcome outcome(@Nullable Violation failure, Map<Sighting, Long> sightings) {
         return new Outcome(
-                simulation.seed(), failure, simulation.traceHash(), simulation.elapsedMs(), faults.struck(), sightings);
+                mode,
+                simulation.seed(),
+                failure,
+                simulation.traceHash(),
+                simulation.elapsedMs(),
+                faults.struck(),
+                sightings);
     }
 }

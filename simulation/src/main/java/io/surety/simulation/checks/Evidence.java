@@ -54,6 +54,7 @@ public final class Evidence {
         ResultsAreInOrderAndTrue.check(evidence);
         LabelsKeepTheContract.check(evidence);
         ResultsAreCountedOnce.check(evidence);
+        TwoFaultsStopNothing.check(evidence);
         if (history.layout.splits() > 0) {
             evidence.sightings.put(Sighting.SPLIT, history.layout.splits());
         }

@@ -172,12 +172,7 @@ final class Destruction {
     }
 
     private void replaceDisk(int node, SimulatedDisk.@Nullable Copy backup, int downMs) {
-        machines.kill(node, downMs);
-        if (backup == null) {
-            machines.get(node).disk().wipe();
-        } else {
-            machines.get(node).disk().restore(backup);
-        }
+        machines.replaceDisk(node, backup, downMs);
         awaitRepair();
     }
 

@@ -3,7 +3,6 @@ package io.surety.simulation.faults;
 import io.surety.api.Gateway;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
-import io.surety.protocol.ErrorCode;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.setup.Dice;
 import java.util.EnumMap;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Strikes at random moments, whether or not the cluster has recovered from the last blow. */
-public final class Faults {
+public final class Faults implements Schedule {
     /** Longer than the controller waits before it rebuilds an absent node's copies. */
     private static final int MINUTES_MS = 130_000;
 
@@ -55,13 +54,14 @@ public final class Faults {
         this.longOutageDue = dice.chance(machines.nodes().size() > 3 ? 0.06 : 0.01);
     }
 
-    /** Returns for how long faults will strike, long outages apart. */
+    @Override
     public int start(boolean snapshotsAreFrequent) {
         int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
         lastStrikeMs = calls.nowMs() + forMs;
         planNext();
         if (machines.nodes().size() > 3 && drainDice.chance(machines.hasLongHistory() ? 0.7 : 0.4)) {
-            calls.after(drainDice.between(0, forMs / 2), this::drain);
+            calls.after(
+                    drainDice.between(0, forMs / 2), () -> Reshaping.drain(calls, drainDice.pick(machines.nodes())));
         }
         if (snapshotsAreFrequent && laggardDice.chance(0.7)) {
             calls.after(laggardDice.between(0, 4_000), this::strikeBehindLaggards);
@@ -80,7 +80,7 @@ public final class Faults {
         return forMs;
     }
 
-    /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
+    @Override
     public boolean over() {
         return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over() && reshaping.over();
     }
@@ -89,19 +89,14 @@ public final class Faults {
         onStrike = listener;
     }
 
-    public Map<Fault, Long> struck() {
-        return struck;
+    @Override
+    public String obstacle() {
+        return "a lost node cannot be removed";
     }
 
-    /** No fault, but it has replicas move while faults strike. It is refused if the node or its successors are lost. */
-    private void drain() {
-        String id = calls.cluster().id(drainDice.pick(machines.nodes()));
-        calls.tell("drain " + id);
-        calls.insist(gateway -> gateway.drainNode(id, true), _ -> {}, refusal -> {
-            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) {
-                throw Calls.unexpected(refusal);
-            }
-        });
+    @Override
+    public Map<Fault, Long> struck() {
+        return struck;
     }
 
     private void strikeBehindLaggards() {

@@ -1,6 +1,7 @@
 package io.surety.simulation.faults;
 
 import io.surety.api.DisplacedException;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
@@ -76,6 +77,22 @@ public final class Machines {
     void losePower(int node, long forMs) {
         kill(node, forMs);
         get(node).powerLoss();
+    }
+
+    /** As with SIGTERM. It starts again at once. */
+    void stop(int node) {
+        calls.tell("stop " + cluster.id(node));
+        calls.once(cluster.leave(node), _ -> kill(node, 0), _ -> kill(node, 0));
+    }
+
+    /** With no backup, the disk is empty. */
+    void replaceDisk(int node, SimulatedDisk.@Nullable Copy backup, long downMs) {
+        kill(node, downMs);
+        if (backup == null) {
+            get(node).disk().wipe();
+        } else {
+            get(node).disk().restore(backup);
+        }
     }
 
     void loseForGood(int node) {

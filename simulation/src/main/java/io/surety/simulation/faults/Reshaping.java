@@ -1,5 +1,6 @@
 package io.surety.simulation.faults;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.setup.Dice;
 import java.util.List;
@@ -17,6 +18,17 @@ final class Reshaping {
         this.calls = calls;
         this.machines = machines;
         this.dice = dice;
+    }
+
+    /** No fault, but it has replicas move while faults strike. It is refused if the node or its successors are lost. */
+    static void drain(Calls calls, int node) {
+        String id = calls.cluster().id(node);
+        calls.tell("drain " + id);
+        calls.insist(gateway -> gateway.drainNode(id, true), _ -> {}, refusal -> {
+            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) {
+                throw Calls.unexpected(refusal);
+            }
+        });
     }
 
     void start(int forMs, boolean longHistory) {

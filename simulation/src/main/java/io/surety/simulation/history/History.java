@@ -32,11 +32,15 @@ public final class History {
     /** Throughout this time, a running node had been in touch with no majority for the last {@link #CUT_OFF_MS}. */
     public record CutOff(int node, long fromMs, long toMs) {}
 
+    /** Two nodes were out, and nothing else was wrong. */
+    public record Survivable(long fromMs, long toMs) {}
+
     public final Setup setup;
     public final List<Attempt> attempts = new ArrayList<>();
     public final List<Reply> replies = new ArrayList<>();
     public final List<Session> sessions = new ArrayList<>();
     public final List<CutOff> cutOffs = new ArrayList<>();
+    public final List<Survivable> survivable = new ArrayList<>();
     public final List<Deletion> deletions = new ArrayList<>();
 
     /** When each fault began. */

@@ -2,6 +2,7 @@ package io.surety.simulation.setup;
 
 import io.surety.api.FileSizes;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;
@@ -26,6 +27,7 @@ import java.util.Locale;
  */
 public record Setup(
         int nodes,
+        Redundancy redundancy,
         int fanOut,
         int fanIn,
         FileSizes fileSizes,
@@ -46,8 +48,15 @@ public record Setup(
         BACKFILL_THEN_WALL
     }
 
-    public static Setup choose(Dice dice) {
+    public static Setup choose(Dice dice, Mode mode) {
+        if (mode == Mode.PAIRS) {
+            return choose(dice, dice.between(5, 7), dice.chance(0.3) ? Redundancy.ONE : Redundancy.TWO);
+        }
         int nodes = dice.chance(0.7) ? 3 : dice.pick(List.of(4, 5, 5, 5, 6, 7));
+        return choose(dice, nodes, Redundancy.usualFor(nodes));
+    }
+
+    private static Setup choose(Dice dice, int nodes, Redundancy redundancy) {
         ClockMode clock = dice.chance(0.55)
                 ? ClockMode.WALL
                 : dice.pick(List.of(ClockMode.MANUAL, ClockMode.MANUAL, ClockMode.BACKFILL_THEN_WALL));
@@ -89,7 +98,19 @@ public record Setup(
                     contract(dice, Shape.OUTLIERS, stream),
                     DAY_SECONDS));
         }
-        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, meters, historySeconds, tasks, added);
+        return new Setup(
+                nodes,
+                redundancy,
+                fanOut,
+                fanIn,
+                fileSizes,
+                clock,
+                stream,
+                plugs,
+                meters,
+                historySeconds,
+                tasks,
+                added);
     }
 
     public StreamSchema schema() {
