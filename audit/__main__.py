@@ -37,6 +37,11 @@ def contracts(options: argparse.Namespace) -> list[Report]:
     return _play(options, [plan for plan in plans if plan.script in options.script])
 
 
+def pairs(options: argparse.Namespace) -> list[Report]:
+    seeds = range(options.seed, options.seed + (options.runs or 1))
+    return _play(options, [_plan(options, script, seed, []) for seed in seeds for script in options.script])
+
+
 def upgrades(options: argparse.Namespace) -> list[Report]:
     plans = [
         replace(_plan(options, script, seed, upgrade.KINDS), old_launcher=str(options.old.resolve()))
@@ -124,6 +129,11 @@ def parser() -> argparse.ArgumentParser:
     scripts = ["overload", "scaling", "growth", "catalog", "steady"]
     command.add_argument("--script", nargs="+", choices=scripts, default=scripts, help="default: all")
     command.set_defaults(action=contracts, size=None, wide=False)
+
+    command = commands.add_parser("pairs", parents=[local], help="have two of seven nodes fail at once, here")
+    scripts = ["every-pair", "pairs-amid-changes"]
+    command.add_argument("--script", nargs="+", choices=scripts, default=scripts, help="default: both")
+    command.set_defaults(action=pairs, size=7, wide=False)
 
     command = commands.add_parser("upgrade", parents=[local, widening], help="upgrade loaded clusters here")
     command.add_argument("--from", dest="old", type=Path, required=True, help="the older build's `surety` launcher")

@@ -284,6 +284,21 @@ class Straggler(Period):
 
 
 @dataclass
+class TwoDown(Period):
+    """These two nodes were out, in a cluster that had said it could lose two."""
+
+    nodes: str
+
+
+@dataclass
+class Restarted(Period):
+    """A node was given this long to catch up while another was down."""
+
+    url: str
+    absent: str
+
+
+@dataclass
 class OldDisk(Period):
     """This node ran on an old copy of its disk, while the absent one held the only newer copy."""
 
@@ -386,7 +401,7 @@ class Exit:
 
 WideEvent = Publish | Order | Excerpt | Owed | Sample | Decision | Split | Applied | Limited | Deleted | Move
 ReplayEvent = Advanced | Replayed
-ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader | Steady
+ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader | Steady | TwoDown | Restarted
 ProbeEvent = Probe | Ledger | Exists | Lowered | Quotient | TaskState | Resumed
 RefusalEvent = Stray | Kept | Counters
 UsualEvent = (

@@ -18,7 +18,7 @@ from audit.scripts import SCRIPTS, growth, steady
 from audit.waiting import CALM_SLIDES, wait_until
 
 # A script's nodes see the same cores on every machine. With more than two, no load that can be checked overloads them.
-CORES = {"overload": 2, "scaling": 4, "growth": 4, "catalog": 4, "steady": 2}
+CORES = {"overload": 2, "scaling": 4, "growth": 4, "catalog": 4, "steady": 2, "every-pair": 2, "pairs-amid-changes": 2}
 
 
 def run(plan: Plan) -> None:

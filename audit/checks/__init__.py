@@ -9,6 +9,7 @@ from audit.checks import (
     labels,
     mqtt,
     overload,
+    pairs,
     paths,
     queries,
     refusals,
@@ -110,6 +111,8 @@ SCRIPT_CHECKS: list[Check] = [
     refusals.refused_messages_are_kept,
     restarts.failing_query_fails_for_everyone,
     restarts.results_outlast_an_outage,
+    pairs.exact_results_outlast_two_faults,
+    pairs.restart_needs_no_dead_node,
 ]
 
 

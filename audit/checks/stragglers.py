@@ -12,19 +12,27 @@ from audit.record import Straggler
 # Each is due 1 s after its close, so a wait for a pause of 2 s shows in a label.
 EXACT_TASKS = ["ledger", "outliers", "outliers_lenient", "median_long"]
 
+Labels = Callable[[str], Mapping[int, Mapping[str, Any]]]
+"""Given a task, the `quality` and `decided_at` of each slide."""
 
-def went_unnoticed(pause: Straggler, labels: Callable[[str], Mapping[int, Mapping[str, Any]]]) -> bool:
+
+def went_unnoticed(pause: Straggler, labels: Labels) -> bool:
     """Whether every slide that closed in the pause was exact and on time."""
     slides = range(math.ceil(pause.start) - LATENESS_S, math.ceil(pause.end) - LATENESS_S)
     given = [by_slide.get(slide) for by_slide in map(labels, EXACT_TASKS) for slide in slides]
     return all(label and label["level"] == "exact" and not label["delayed"] for label in given)
 
 
-def outcomes(evidence: Evidence) -> list[tuple[Straggler, bool]]:
+def labels_in(evidence: Evidence) -> Labels:
     labels: dict[str, dict[int, dict[str, Any]]] = defaultdict(dict)
     for result in evidence.results:
-        labels[result.task.name][result.slide] = result.quality
-    return [(pause, went_unnoticed(pause, labels.__getitem__)) for pause in evidence.all(Straggler)]
+        labels[result.task.name][result.slide] = result.quality | {"decided_at": result.header["decided_at"]}
+    return labels.__getitem__
+
+
+def outcomes(evidence: Evidence) -> list[tuple[Straggler, bool]]:
+    labels = labels_in(evidence)
+    return [(pause, went_unnoticed(pause, labels)) for pause in evidence.all(Straggler)]
 
 
 def no_straggler_is_waited_for(evidence: Evidence) -> Iterator[str]:

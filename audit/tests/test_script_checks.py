@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from audit.checks import SCRIPT_CHECKS
 from audit.checks.evidence import Evidence
+from audit.checks.stragglers import EXACT_TASKS
 from audit.job import BRIEF_RETAIN_S
 from audit.record import (
     Batch,
@@ -17,14 +18,17 @@ from audit.record import (
     Probe,
     Publish,
     Quotient,
+    Restarted,
     Resumed,
     Send,
+    Status,
     Steady,
     Stray,
     TaskState,
+    TwoDown,
 )
 from audit.tests import test_wide_checks
-from audit.tests.sample import READINGS, SLIDE, URL, T, send
+from audit.tests.sample import READINGS, SLIDE, URL, T, send, subscription
 
 LATE = send(1, T + 5, refused="late")
 REFUSAL: list[Event] = [Batch(1, READINGS[:1]), LATE]
@@ -35,6 +39,9 @@ KEPT_STRAY = {"received_at": T + 6, "digest": "b", "error": "not_found"}
 MOVE = Decision((T + 5) * 1000, "began to move partition 1 of checked from node1 to node4", "load")
 FAILED = '{"error":"query_failed","detail":"division by zero"}'
 GONE = '{"error":"gone"}'
+TWO_DOWN = TwoDown(T - 1, T + 9, "node1 node2")
+EXACT = [subscription(task) for task in EXACT_TASKS]
+RESTARTED = Restarted(T, T + 9, URL, "node2")
 
 
 def probe(status: int = 200, refused: str = "", at: float = T) -> Probe:
@@ -105,8 +112,18 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "with no cause": [TaskState(URL, "failing", "failing", "")],
     },
     "results_outlast_an_outage": {"gone": [resumed(GONE)], "skipped": [resumed(results(0))]},
+    "exact_results_outlast_two_faults": {
+        "one task stopped": [TWO_DOWN, *EXACT[1:]],
+        "only its fallback": [TWO_DOWN, *EXACT[1:], subscription(EXACT_TASKS[0], {"level": "approximate"})],
+        "only afterwards": [replace(TWO_DOWN, end=T + 2), *EXACT],
+        "only an earlier slide": [replace(TWO_DOWN, start=T + 1), *EXACT],
+    },
+    "restart_needs_no_dead_node": {
+        "only once it is back": [RESTARTED, Status(URL, T + 8, T + 8, 503, ""), Status(URL, T + 10, T + 10, 200, "")]
+    },
 }
 CLEAN: dict[str, list[Event]] = {
+    "two down": [TWO_DOWN, *EXACT, RESTARTED, Status(URL, T + 8, T + 8, 200, "")],
     "a move afterwards": [Steady(T, T + 4), MOVE],
     "told to send again": [Exists(T - 1, T + 1, "s", there=True), probe(503), ledger(8), ledger(0)],
     "overlapping a deletion": [Exists(T + 0.05, T + 1, "s", there=False), probe(), ledger(8)],

@@ -28,6 +28,7 @@ final class Blows {
     private final Dice dice;
     private final Map<Integer, SimulatedDisk.Copy> backups = new HashMap<>();
     private final Map<Fault, Long> struck = new EnumMap<>(Fault.class);
+    private Runnable onStrike = () -> {};
 
     Blows(Calls calls, Machines machines, Dice dice) {
         this.calls = calls;
@@ -37,6 +38,10 @@ final class Blows {
 
     Map<Fault, Long> struck() {
         return struck;
+    }
+
+    void onStrike(Runnable listener) {
+        onStrike = listener;
     }
 
     /** So an old disk may be of its node's last run, or of one before. */
@@ -51,6 +56,7 @@ final class Blows {
     void strike(Fault fault, int node, int ms) {
         calls.tell(fault + " of " + calls.cluster().id(node) + " for " + ms + " ms");
         struck.merge(fault, 1L, Long::sum);
+        onStrike.run();
         List<Integer> one = List.of(node);
         SimulatedDisk disk = machines.get(node).disk();
         switch (fault) {

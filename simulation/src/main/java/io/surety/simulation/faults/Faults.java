@@ -85,6 +85,7 @@ public final class Faults implements Schedule {
         return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over() && reshaping.over();
     }
 
+    @Override
     public void onStrike(Runnable listener) {
         onStrike = listener;
     }

@@ -76,6 +76,11 @@ public final class Pairs implements Schedule {
         return blows.struck();
     }
 
+    @Override
+    public void onStrike(Runnable listener) {
+        blows.onStrike(listener);
+    }
+
     private void nextRound() {
         over = rounds++ == ROUNDS;
         if (over) {

@@ -13,5 +13,7 @@ public interface Schedule {
     /** What it would be waiting for, if it were never over. */
     String obstacle();
 
+    void onStrike(Runnable listener);
+
     Map<Fault, Long> struck();
 }
