@@ -60,8 +60,9 @@ The keeper is the voter that was heard last. The farewell lapses when the voters
 | search, with two candidacies unless it says otherwise | states | in CI |
 | --- | --- | --- |
 | three voters, two starts, one after a farewell | 655,839 | yes |
-| the same with three starts | 9,198,859 | no |
+| the same with two farewells; with three starts | 2,109,877; 9,198,859 | no |
 | five voters, two starts that both forget | 1,810,507 | yes |
+| the same with three candidacies; with the first earlier process running on | 7,396,205; 4,798,948 | no |
 | five voters, one start beside its earlier process, three candidacies | 562,667 | yes |
 
 All hold, and eleven weakened variants fail. With no limit on candidacies, five voters did not finish in 15 million states. The first model of the earlier process agreed to everything, and failed for that alone: a process that votes twice breaks plain Raft too.

@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import io.surety.simulation.setup.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.simulation.faults.Fault;
@@ -14,6 +15,13 @@ class ScenarioTest {
         assertThat(summary.failed()).map(Scenario.Outcome::describe).isEmpty();
         assertThat(summary.faults()).containsExactlyInAnyOrder(Fault.values());
         assertThat(summary.sightings()).containsExactlyInAnyOrder(Sighting.values());
+    }
+
+    @Test
+    void twoFaultsAtOnceBreakNoPromise() {
+        assertThat(LongStream.rangeClosed(1, 4).parallel().mapToObj(seed -> Scenario.run(Mode.PAIRS, seed)))
+                .map(Scenario.Outcome::describe)
+                .allMatch(line -> line.endsWith("passed"));
     }
 
     @Test
