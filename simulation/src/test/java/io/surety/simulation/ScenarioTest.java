@@ -1,10 +1,10 @@
 package io.surety.simulation;
 
-import io.surety.simulation.setup.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.simulation.faults.Fault;
 import io.surety.simulation.history.Sighting;
+import io.surety.simulation.setup.Mode;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
