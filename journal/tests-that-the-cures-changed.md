@@ -53,6 +53,7 @@ These old tests were not wrong. Each new one is as exact about a promise that is
 | test | the cost |
 | --- | --- |
 | `OnlyShortSecondsAreHeld` | Under `outage`, a due second may take readings until a working leader has had 500 ms to close it. |
+| `ThinSecondsAreHeld` | The whole stream must be short too. Put back unchanged, it failed a seed in which a partition with 3% of a stream and under 20 keys closed an empty second, as `below: 0.95` now allows. |
 | `AbandonedHistoryTest`, `EmptyDisksTest` | An old directory is set aside and refilled, where it used to catch up. Every count is still checked. |
 | `OldControlNodesTest` | Nodes refuse control nodes that are on old copies. The repeated split now needs three nodes emptied, which loses a task's counts, so it runs with no task until the end. With tasks, the status rightly says to add them again. |
 | `FirstReleasePlansTest` | Two marked tests now require the overflow to fail aloud, and the task to answer once it is added again. The overflow is not cured. |

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Within its stream's {@code outage.lateness}, no reading is late for a second whose count ends up plainly short. Unlike
@@ -36,25 +37,30 @@ final class ThinSecondsAreHeld {
         }
         long first = history.firstResults.getOrDefault(history.setup.ledger().name(), Long.MAX_VALUE);
         refused.forEach((place, attempt) -> {
-            Map<Long, Long> bySlide = new HashMap<>();
-            counted.stream()
-                    .filter(reading -> Place.of(history, reading, place.slide()).equals(place))
-                    .forEach(reading -> bySlide.merge(reading.second() + 1, 1L, Long::sum));
-            long[] before = LongStream.range(Math.max(first, place.slide() - 60), place.slide())
-                    .map(slide -> bySlide.getOrDefault(slide, 0L))
-                    .toArray();
-            long count = bySlide.getOrDefault(place.slide(), 0L);
-            boolean silence = isSteady(before)
-                    && history.layout.afterSlideOf(place.partition()) == null
-                    && LongStream.range(place.slide(), place.slide() + 5).noneMatch(bySlide::containsKey);
+            long slide = place.slide();
+            boolean original = history.layout.afterSlideOf(place.partition()) == null;
+            Stream<Reading> own = counted.stream()
+                    .filter(reading -> Place.of(history, reading, slide).equals(place));
+            // `below` is a share of the whole stream, which one small partition may not reach.
             CHECK.require(
-                    !silence && (before.length < 10 || count >= leastByChance(before, outage)),
-                    "%s closed with %s readings after %s, and refused %s",
+                    !isThin(own, first, slide, original, outage)
+                            || !isThin(counted.stream(), first, slide, original, outage),
+                    "%s is plainly short, and yet refused %s",
                     place,
-                    count,
-                    Arrays.toString(before),
                     attempt);
         });
+    }
+
+    private static boolean isThin(Stream<Reading> readings, long first, long slide, boolean original, Outage outage) {
+        Map<Long, Long> bySlide = new HashMap<>();
+        readings.forEach(reading -> bySlide.merge(reading.second() + 1, 1L, Long::sum));
+        long[] before = LongStream.range(Math.max(first, slide - 60), slide)
+                .map(earlier -> bySlide.getOrDefault(earlier, 0L))
+                .toArray();
+        boolean silence = isSteady(before)
+                && original
+                && LongStream.range(slide, slide + 5).noneMatch(bySlide::containsKey);
+        return silence || (before.length >= 10 && bySlide.getOrDefault(slide, 0L) < leastByChance(before, outage));
     }
 
     /** Whether a fleet has sent about as much in each of six seconds or more since it began, however little that is. */
