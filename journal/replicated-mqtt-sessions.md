@@ -64,7 +64,18 @@ The third row is a doubling under short pauses that had been seen once and never
 | Connections are cut during pauses | 135 of 18,847 | 8 of 20,720 |
 | Connections are cut every second or two, with answers on their way | 239 of 14,119 | 345 of 14,656 |
 
-The last row is no better, and in this run worse. It should be lost PUBACKs and backlogs that took over 10 s to resend, but that was not traced. On a quieter machine it was 7 of 11,851 against 25 of 11,191, in runs with different loads.
+The last row is no better, and in this run worse. On a quieter machine it was 7 of 11,851 against 25 of 11,191, in runs with different loads.
+
+It was traced later, with clients that read on after each cut, and so saw which answers they had lost. Eight at QoS 1, half of them with sessions, were cut about 375 times in a minute, on overloaded nodes. One run each:
+
+| | sent | doubled | a PUBACK was seen on the connection that had been left | reset, so one may have been on its way | neither |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 11,282 | 506 | 421 | 82 | 3 |
+| now | 6,739 | 747 | 742 | 5 | 0 |
+
+So it is the [impossible case](#what-is-impossible), but met more often. The two commits make an answer slower on a busy node, and more messages are then waiting at each cut. Beside them, QoS 2 had 41 of 5,635 doubled before, and none of 3,027 now.
+
+`e070b038` had a leader withhold a PUBACK as soon as it heard of the client's next connection, a commit sooner. In three pairs of runs side by side, 292, 340 and 137 doubled without it, and 257, 284 and 219 with it. That is within the noise, so it was dropped.
 
 **Cost.** Two commits before a message's answer, and one after. One connection with 32 in flight carried 1,018 to 1,049 messages a second, against 990 to 1,047 before: the commits hide in the 30 ms between batches.
 Messages with their own time take no step, and ran at 1,060 to 1,078, against 1,040 to 1,065. CPU, and fleets of thousands, were not measured. A snapshot is written whole.

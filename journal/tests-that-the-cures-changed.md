@@ -16,10 +16,10 @@ Where a diff gave no reason, the old form was run against the new code. Most cha
 | The simulation's `ShortSecondsAreHeld` | Went from plain counts to a brute force of the rule. | That cannot fail where the rule itself is wrong. The old check runs beside it, as `ThinSecondsAreHeld`. |
 | The fuzzer's `PeerTarget` | Listed the new modules by name. | It missed the three calls in `backup`. It now searches all modules. |
 
-Probing around the first found two more shapes that lose a backlog. Both are marked tests:
+Probing around the first found two more shapes that lose a backlog:
 
-- A second that was mostly lost, and not empty, still lowers the measure for a minute. Only keys with no rhythm depend on that.
-- In a stream's first minute the measure is as few as ten seconds, with six times the margin. Two thin seconds of 42 keys then pass for chance.
+- A second that was mostly lost, and not empty, still lowers the measure for a minute. Only keys with no rhythm depend on that. It is a marked test.
+- In a stream's first minute the measure is as few as ten seconds, with six times the margin. Two thin seconds of 42 keys then passed for chance. The [rule](keys-that-owe.md) has since been mended for that.
 
 ### Empty seconds
 
