@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -123,7 +123,10 @@ final class Judge {
         batchNumber++;
         this.clockMs = clockMs;
 
-        boolean allValid = checks.allValid(batch);
+        boolean allValid = checks.allValid(numbered);
+        if (!allValid) {
+            numbered.fillKeys(keys);
+        }
         long refusedAtMs = Math.min(clockMs, command.stamp().arrivedByMs());
         futureAfterMs = refusedAtMs + cutoffs.timing().aheadMs();
         arrivalMs = command.arrivalMs();

@@ -1,6 +1,5 @@
 package io.surety.ingest;
 
-import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -24,7 +23,6 @@ final class NumberedBatch {
     private final ReadingBatch readings;
     private final ReadingBatch strangers;
     private final boolean[] isKey;
-    private final boolean keysNeedChecks;
     private int[] ids = {};
     private long[] steps = {};
     private long[] strangerRows = {};
@@ -35,8 +33,6 @@ final class NumberedBatch {
         strangers = new ReadingBatch(schema, 0);
         isKey = new boolean[schema.columns().size()];
         schema.keyColumns().forEach(column -> isKey[column] = true);
-        keysNeedChecks = schema.keyColumns().stream()
-                .anyMatch(column -> schema.columns().get(column).type().kind() != ColumnType.Kind.BIGINT);
     }
 
     /** Turns a client's batch into the log's bytes, numbering the keys that have a reading past a slide. */
@@ -103,11 +99,22 @@ final class NumberedBatch {
                 }
             }
         }
-        keysFilled = keysNeedChecks || hasManyStrangers();
-        if (keysFilled) {
-            keys.copyKeys(ids, readings);
+        keysFilled = false;
+        if (hasManyStrangers()) {
+            fillKeys(keys);
         }
         return true;
+    }
+
+    /** Gives every row its key. */
+    void fillKeys(HashKeyTable keys) {
+        keys.copyKeys(ids, readings);
+        keysFilled = true;
+    }
+
+    /** Their key columns alone. */
+    ReadingBatch strangers() {
+        return strangers;
     }
 
     /** The rows. Only strangers are sure to have their keys. */

@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.kernels.Kernels;
 import io.surety.protocol.Column;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Spaces;
@@ -33,14 +34,9 @@ final class RowChecks {
             if (text || batch.schema().ofTable()) {
                 return IntStream.range(0, batch.size()).allMatch(row -> passes(batch, row));
             }
-            long[] values = batch.longs(column);
-            long least = 0;
-            long greatest = 0;
-            for (int row = 0; row < batch.size(); row++) {
-                least = Math.min(least, values[row]);
-                greatest = Math.max(greatest, values[row]);
-            }
-            return least >= -max && greatest <= max;
+            long[] extremes = new long[2];
+            Kernels.best().extremes(batch.longs(column), 0, batch.size(), extremes);
+            return extremes[0] >= -max && extremes[1] <= max;
         }
     }
 
@@ -74,6 +70,14 @@ final class RowChecks {
 
     boolean allValid(ReadingBatch batch) {
         return checks.stream().allMatch(check -> check.passesAll(batch));
+    }
+
+    /** A key that has an id was checked when it got that. */
+    boolean allValid(NumberedBatch batch) {
+        List<Integer> keyColumns = batch.readings().schema().keyColumns();
+        return checks.stream()
+                .allMatch(check ->
+                        check.passesAll(keyColumns.contains(check.column) ? batch.strangers() : batch.readings()));
     }
 
     boolean hasText() {

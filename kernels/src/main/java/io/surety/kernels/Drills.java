@@ -42,6 +42,7 @@ final class Drills {
                 new Drill("endOfConsecutive", this::endOfConsecutive),
                 new Drill("raiseWhileWithin", this::raiseWhileWithin),
                 new Drill("markNonZero", this::markNonZero),
+                new Drill("spread", this::spread),
                 new Drill("narrow", this::narrow),
                 new Drill("compress", this::compress),
                 new Drill("expand", this::expand),
@@ -90,6 +91,16 @@ final class Drills {
             bytes[3 + i] = (byte) (values[i] << (count % Byte.SIZE));
         }
         return kernels.markNonZero(bytes, 3, count, marks) + digest(marks, wordsOf(count));
+    }
+
+    private long spread(Kernels kernels) {
+        for (int i = 0; i < 2 * Long.SIZE; i++) {
+            answers[i] = i;
+        }
+        int target = random.nextInt(Long.SIZE + 1);
+        kernels.spread(answers, random.nextInt(target + 1), random.nextLong(), target, -1);
+        Arrays.fill(answers, 0, target, 0);
+        return digest(answers, 2 * Long.SIZE);
     }
 
     private long narrow(Kernels kernels) {
@@ -156,9 +167,16 @@ final class Drills {
         int width = Kernels.widthOf(Kernels.maskOf(random.nextInt(Long.SIZE)));
         int last = bytes.length - Kernels.packedBytes(count, width);
         random.nextBytes(bytes);
+        answers[0] = 0;
         kernels.unpack(
-                bytes, random.nextBoolean() ? last : random.nextInt(last), random.nextLong(), width, answers, count);
-        return digest(answers, count);
+                bytes,
+                random.nextBoolean() ? last : random.nextInt(last),
+                random.nextLong(),
+                width,
+                answers,
+                1,
+                1 + count);
+        return digest(answers, 1 + count);
     }
 
     /** Draws some values of one width, and returns how many. */

@@ -1,8 +1,6 @@
 package io.surety.kernels;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.surety.protocol.bytes.BitLoops;
 import java.util.Arrays;
 
 /**
@@ -10,21 +8,14 @@ import java.util.Arrays;
  *
  * <p>Marks are bitmaps, in which place i is bit i % 64 of word i / 64.
  */
-public sealed class Kernels permits VectorKernels {
+public sealed class Kernels extends BitLoops permits VectorKernels {
     /** Where a kernel says so, an array needs this many places past its values, which may be read or overwritten. */
     public static final int SPARE_LONGS = 8;
 
-    public static final int SPARE_BYTES = 64;
-
     static final Kernels SCALAR = new Kernels();
-
-    /** A wider value would not always lie within eight bytes. */
-    private static final int WIDEST_PACKED = 56;
 
     private static final long LOW_SEVENS = 0x7F7F7F7F7F7F7F7FL;
     private static final long GATHER_TOP_BITS = 0x0002040810204081L;
-
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static volatile Kernels best = SCALAR;
 
@@ -37,26 +28,7 @@ public sealed class Kernels permits VectorKernels {
 
     static void use(Kernels kernels) {
         best = kernels;
-    }
-
-    /** The bits that {@link #pack} needs for values up to so far above their base, unsigned. */
-    public static int widthOf(long span) {
-        int width = Long.SIZE - Long.numberOfLeadingZeros(span);
-        return width > WIDEST_PACKED ? Long.SIZE : width;
-    }
-
-    public static boolean isWidth(int width) {
-        return (width >= 0 && width <= WIDEST_PACKED) || width == Long.SIZE;
-    }
-
-    public static int packedBytes(int count, int width) {
-        return Math.toIntExact(Math.ceilDiv((long) count * width, Byte.SIZE));
-    }
-
-    /** One of the values that were packed from {@code at} on, less its base. */
-    public static long packedAt(byte[] bytes, int at, int width, int index) {
-        long bit = (long) index * width;
-        return (wordAt(bytes, at + (int) (bit >>> 3)) >>> (bit & 7)) & maskOf(width);
+        replaceWith(kernels);
     }
 
     /** Puts the least and the greatest of values[from, to) in the first two places of {@code into}. */
@@ -244,56 +216,5 @@ public sealed class Kernels permits VectorKernels {
             }
             marks[word] = bits;
         }
-    }
-
-    /** Writes each of the first {@code count} values, less a base, in so many bits. The bytes need {@link #SPARE_BYTES}. */
-    public void pack(long[] values, int count, long base, int width, byte[] bytes, int at) {
-        packFrom(0, values, count, base, width, bytes, at);
-    }
-
-    static void packFrom(int from, long[] values, int count, long base, int width, byte[] bytes, int start) {
-        int at = start;
-        if (width == Long.SIZE) {
-            for (int i = from; i < count; i++, at += Long.BYTES) {
-                LONG.set(bytes, at, values[i] - base);
-            }
-            return;
-        }
-        long pending = 0;
-        for (int i = from, bits = 0; i < count; i++) {
-            pending |= (values[i] - base) << bits;
-            LONG.set(bytes, at, pending);
-            bits += width;
-            at += bits >>> 3;
-            pending >>>= bits & ~7;
-            bits &= 7;
-        }
-    }
-
-    /** Undoes {@link #pack}. The bytes need no spare places. */
-    public void unpack(byte[] bytes, int at, long base, int width, long[] into, int count) {
-        unpackFrom(0, bytes, at, base, width, into, count);
-    }
-
-    static void unpackFrom(int from, byte[] bytes, int at, long base, int width, long[] into, int count) {
-        for (int i = from; i < count; i++) {
-            into[i] = base + packedAt(bytes, at, width, i);
-        }
-    }
-
-    static long maskOf(int width) {
-        return width == Long.SIZE ? -1 : (1L << width) - 1;
-    }
-
-    private static long wordAt(byte[] bytes, int at) {
-        return at <= bytes.length - Long.BYTES ? (long) LONG.get(bytes, at) : lastWordAt(bytes, at);
-    }
-
-    private static long lastWordAt(byte[] bytes, int at) {
-        long word = 0;
-        for (int i = bytes.length - 1; i >= at; i--) {
-            word = (word << Byte.SIZE) | (bytes[i] & 0xFF);
-        }
-        return word;
     }
 }

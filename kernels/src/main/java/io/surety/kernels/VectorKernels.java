@@ -195,38 +195,26 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
-    public int markPositive(int[] counts, int first, int words, long[] marks) {
-        IntVector anyBits = IntVector.zero(INTS);
-        long word = 0;
-        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
-            IntVector next = IntVector.fromArray(INTS, counts, first + i);
-            anyBits = anyBits.or(next);
-            word = (word >>> (2 * LANES)) | (next.compare(GT, 0).toLong() << (Long.SIZE - 2 * LANES));
-            marks[i >>> 6] = word;
-        }
-        return anyBits.reduceLanes(OR);
-    }
-
-    @Override
-    public void markShares(
-            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
-        long word = 0;
-        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
-            long bits = IntVector.fromArray(INTS, wholes, first + i)
-                    .mul(numerator)
-                    .max(1)
-                    .compare(GT, IntVector.fromArray(INTS, parts, first + i).mul(denominator))
-                    .toLong();
-            word = (word >>> (2 * LANES)) | (bits << (Long.SIZE - 2 * LANES));
-            marks[i >>> 6] = word;
+    public void spread(long[] values, int source, long bitmap, int target, long common) {
+        int taken = source + Long.bitCount(bitmap);
+        for (int i = Long.SIZE - LANES; i >= 0; i -= LANES) {
+            long bits = (bitmap >>> i) & ((1 << LANES) - 1);
+            taken -= Long.bitCount(bits);
+            LongVector.fromArray(LONGS, values, taken)
+                    .sub(common)
+                    .expand(VectorMask.fromLong(LONGS, bits))
+                    .add(common)
+                    .intoArray(values, target + i);
         }
     }
 
     @Override
-    public void unpack(byte[] bytes, int at, long base, int width, long[] into, int count) {
+    public void unpack(byte[] bytes, int at, long base, int width, long[] into, int from, int to) {
         int whole = 0;
         if (width > 0 && width <= Lanes.WIDEST) {
-            whole = Math.min(count / 8, Math.max(0, bytes.length - at - BYTES.length()) / width) * 8;
+            int room = Math.max(0, bytes.length - at - BYTES.length());
+            int groups = (to - from) >>> 3;
+            whole = 8 * ((long) groups * width <= room ? groups : room / width);
             long mask = maskOf(width);
             for (int i = 0; i < whole; i += LANES) {
                 int lane = width * 8 + (i & 7);
@@ -238,10 +226,12 @@ final class VectorKernels extends Kernels {
                         .lanewise(LSHR, LongVector.fromArray(LONGS, PACKING.shifts, lane))
                         .and(mask)
                         .add(base)
-                        .intoArray(into, i);
+                        .intoArray(into, from + i);
             }
         }
-        unpackFrom(whole, bytes, at, base, width, into, count);
+        for (int i = whole; i < to - from; i++) {
+            into[from + i] = base + packedAt(bytes, at, width, i);
+        }
     }
 
     /**

@@ -39,11 +39,11 @@ class KernelsTest {
                         .toArray();
                 int end = 3 + Kernels.packedBytes(count, width);
                 byte[] roomy = new byte[end + Kernels.SPARE_BYTES];
-                kernels.pack(values, count, base, width, roomy, 3);
+                Kernels.pack(values, 0, count, base, width, roomy, 3);
 
                 byte[] bytes = Arrays.copyOf(roomy, end);
                 long[] unpacked = new long[count];
-                kernels.unpack(bytes, 3, base, width, unpacked, count);
+                kernels.unpack(bytes, 3, base, width, unpacked, 0, count);
                 assertThat(unpacked).as("%d of %d bits", count, width).isEqualTo(values);
                 assertThat(base + Kernels.packedAt(bytes, 3, width, count - 1)).isEqualTo(values[count - 1]);
             }

@@ -45,7 +45,7 @@ class ArchitectureTest {
             entry("workload", "protocol"),
             entry("query", "protocol"),
             entry("sql", "protocol query"),
-            entry("kernels", ""),
+            entry("kernels", "protocol"),
             entry("storage", "protocol platform kernels"),
             entry("consensus", "protocol platform storage"),
             entry("ingest", "protocol platform kernels storage consensus"),

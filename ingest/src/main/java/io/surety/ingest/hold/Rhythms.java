@@ -5,6 +5,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.block.BlockStore;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 
 /** Each key's {@link Rhythm} and newest reading as of some slide, by its id. */
@@ -21,6 +22,21 @@ public final class Rhythms {
     private long through;
     private long repeats;
 
+    // Most keys report every second, so those are dealt with 64 at a time. These bitmaps only save work, and are not
+    // stored.
+
+    /** The keys of the newest slide with readings, whose places in {@link #lastSlides} may be behind. */
+    private long[] newestKeys = new long[0];
+
+    private long newestSlide = NEVER;
+
+    /** Keys whose rhythm is known to expect a gap of one second. */
+    private long[] steadyKeys = new long[0];
+
+    private long stepFrom;
+    private long stepGap = NEVER;
+    private long stepTo;
+
     Rhythms(long through) {
         this.through = through;
     }
@@ -31,7 +47,9 @@ public final class Rhythms {
         copy.lastSlides = lastSlides.clone();
         copy.rhythms = rhythms.clone();
         copy.repeats = repeats;
-
+        copy.newestKeys = newestKeys.clone();
+        copy.newestSlide = newestSlide;
+        copy.steadyKeys = steadyKeys.clone();
         return copy;
     }
 
@@ -61,7 +79,7 @@ public final class Rhythms {
         int left = 0;
         int step = (rhythms.length / CENSUS_IDS) | 1;
         for (int id = 0; id < rhythms.length; id += step) {
-            long last = lastSlides[id];
+            long last = lastSlide(id);
             if (last > knownAfter) {
                 Rhythm rhythm = of(id);
                 keys += step;
@@ -81,7 +99,7 @@ public final class Rhythms {
     }
 
     long lastSlide(int id) {
-        return lastSlides[id];
+        return (newestKeys[id >>> 6] & 1L << id) != 0 ? newestSlide : lastSlides[id];
     }
 
     Rhythm of(int id) {
@@ -89,10 +107,13 @@ public final class Rhythms {
     }
 
     long heapBytes() {
-        return 2L * Long.BYTES * rhythms.length;
+        return 2L * Long.BYTES * (rhythms.length + steadyKeys.length);
     }
 
     void write(ByteWriter out) {
+        for (int word = 0; word < newestKeys.length; word++) {
+            catchUp(word, newestKeys[word]);
+        }
         out.putSigned(through).putVarint(repeats).putVarint(rhythms.length);
         PackedLongs.write(out, lastSlides, 0, rhythms.length);
         PackedLongs.write(out, rhythms, 0, rhythms.length);
@@ -110,33 +131,62 @@ public final class Rhythms {
     /** Runs at every replica, for every key of every second. Returns how many there are. */
     private int learn(long slide, long[] keyBits, long floor) {
         int keys = 0;
-        for (int word = 0; word < keyBits.length; word++) {
-            keys += Long.bitCount(keyBits[word]);
-            repeats += learnWord(slide, word * Long.SIZE, keyBits[word], floor);
+        boolean follows = newestSlide == slide - 1 && newestSlide > floor;
+        for (int word = 0; word < newestKeys.length; word++) {
+            long here = word < keyBits.length ? keyBits[word] : 0;
+            long unchanged = follows ? here & newestKeys[word] & steadyKeys[word] : 0;
+            catchUp(word, newestKeys[word] & ~unchanged);
+            newestKeys[word] = here;
+            keys += Long.bitCount(here);
+            repeats += Long.bitCount(unchanged)
+                    + (here == unchanged ? 0 : learnWord(slide, word, here & ~unchanged, floor));
         }
+        newestSlide = slide;
         return keys;
     }
 
-    /** Returns how many of its keys were known. */
-    private int learnWord(long slide, int firstId, long keyBits, long floor) {
-        int known = Long.bitCount(keyBits);
+    /** For some of a word's {@link #newestKeys}. */
+    private void catchUp(int word, long keyBits) {
         for (long bits = keyBits; bits != 0; bits &= bits - 1) {
-            int id = firstId + Long.numberOfTrailingZeros(bits);
+            lastSlides[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = newestSlide;
+        }
+    }
+
+    /** Returns how many of these keys were known. */
+    private int learnWord(long slide, int word, long keyBits, long floor) {
+        int known = Long.bitCount(keyBits);
+        long steady = steadyKeys[word] & ~keyBits;
+        for (long bits = keyBits; bits != 0; bits &= bits - 1) {
+            int id = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
             long last = lastSlides[id];
-            lastSlides[id] = slide;
             if (last <= floor) {
                 // The id may have been another key's.
                 rhythms[id] = Rhythm.NONE.bits();
                 known--;
             } else if (!Rhythm.expects(rhythms[id], slide - last)) {
-                rhythms[id] = of(id).after(slide - last).bits();
+                rhythms[id] = after(rhythms[id], slide - last);
+            } else if (Rhythm.expects(rhythms[id], 1)) {
+                steady |= 1L << id;
             }
         }
+        steadyKeys[word] = steady;
         return known;
+    }
+
+    /** Keys that began together take the same steps for their first minute, so the last is remembered. */
+    private long after(long rhythm, long gap) {
+        if (rhythm != stepFrom || gap != stepGap) {
+            stepFrom = rhythm;
+            stepGap = gap;
+            stepTo = Rhythm.of(rhythm).after(gap).bits();
+        }
+        return stepTo;
     }
 
     private void resize(int ids) {
         int known = Math.min(ids, rhythms.length);
+        newestKeys = Arrays.copyOf(BitSet.valueOf(newestKeys).get(0, ids).toLongArray(), Math.ceilDiv(ids, Long.SIZE));
+        steadyKeys = new long[newestKeys.length];
         lastSlides = Arrays.copyOf(lastSlides, ids);
         rhythms = Arrays.copyOf(rhythms, ids);
         Arrays.fill(lastSlides, known, ids, NEVER);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueCounter {
     /** Every counter is scanned at the end, so their number follows that of the values. */
-    private static final int COUNTERS_A_VALUE = 8;
+    private static final int COUNTERS_A_VALUE = 4;
 
     private static final int MOST_COUNTERS = 1 << 21;
     private static final int CARRY = 255;
@@ -35,10 +35,10 @@ final class ValueCounter {
     private long zeros;
 
     void start(int expectedValues) {
-        // The last slide may have ended in an exception.
-        Arrays.fill(counters, 0, Math.min(counters.length, limit + 1), (byte) 0);
         limit = Integer.highestOneBit(Math.clamp((long) COUNTERS_A_VALUE * expectedValues, 1, MOST_COUNTERS));
         counters = ByteArrays.ensureCapacity(counters, limit + 1, 0);
+        // This also brings them to the cache, far sooner than counting would.
+        Arrays.fill(counters, 0, limit + 1, (byte) 0);
         carries.clear();
         otherCount = 0;
         zeros = 0;
@@ -100,8 +100,6 @@ final class ValueCounter {
             }
             counts.addBucket(bucket, pairs);
         }
-        counters[limit] = 0;
-        limit = 0;
     }
 
     private void drainCounters(int lowest, int width, Pairs into) {
@@ -116,7 +114,6 @@ final class ValueCounter {
                 int offset = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
                 offsets[pair] = offset;
                 counts[pair++] = Byte.toUnsignedInt(small[lowest + offset]);
-                small[lowest + offset] = 0;
             }
         }
         into.size = size;

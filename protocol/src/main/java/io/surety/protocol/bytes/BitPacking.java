@@ -1,98 +1,39 @@
 package io.surety.protocol.bytes;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Numbers of one width, less a base, laid end to end from the lowest bit up. */
-final class BitPacking {
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-    /** The widest number that one 8-byte access covers from any bit. Wider ones take all 64 bits. */
-    private static final int MAX_UNALIGNED_WIDTH = 56;
-
-    /** Three such numbers come from one access. */
-    private static final int MAX_NARROW_WIDTH = MAX_UNALIGNED_WIDTH / 3;
-
+/** Runs {@link BitLoops} on a writer or a reader. */
+public final class BitPacking {
     private BitPacking() {}
 
-    /** The width for numbers up to {@code range}, which is unsigned. */
-    static int widthOf(long range) {
-        int width = Long.SIZE - Long.numberOfLeadingZeros(range);
-        return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
-    }
-
-    static void pack(ByteWriter out, long[] values, int from, int count, long base, int width) {
-        pack(out, values, from, count, base, width, false);
+    public static void pack(ByteWriter out, long[] values, int from, int count, long base, int width) {
+        int length = BitLoops.packedBytes(count, width);
+        if (length > 0) {
+            BitLoops.pack(
+                    values, from, from + count, base, width, out.reserve(length + BitLoops.SPARE_BYTES), out.size());
+            out.resize(out.size() + length);
+        }
     }
 
     /** Packs each value less the one before it. */
     static void packDeltas(ByteWriter out, long[] values, int from, int count, long base, int width) {
-        pack(out, values, from, count, base, width, true);
-    }
-
-    private static void pack(ByteWriter out, long[] values, int from, int count, long base, int width, boolean deltas) {
-        if (width == 0) {
-            return;
-        }
-        int length = byteLength(count, width);
-        byte[] bytes = out.reserve(length + Long.BYTES);
-        int position = out.size();
-        long word = 0;
-        int filled = 0;
-        for (int i = from; i < from + count; i++) {
-            long packed = values[i] - base - (deltas ? values[i - 1] : 0);
-            word |= packed << filled;
-            filled += width;
-            if (filled >= Long.SIZE) {
-                LONG.set(bytes, position, word);
-                position += Long.BYTES;
-                filled -= Long.SIZE;
-                word = packed >>> 1 >>> (width - filled - 1);
+        if (width > 0) {
+            long[] deltas = new long[count];
+            for (int i = 0; i < count; i++) {
+                deltas[i] = values[from + i] - values[from + i - 1];
             }
+            pack(out, deltas, 0, count, base, width);
         }
-        LONG.set(bytes, position, word);
-        out.resize(out.size() + length);
     }
 
-    static void unpack(ByteReader in, long[] values, int from, int count, long base, int width) {
+    public static void unpack(ByteReader in, long[] values, int from, int count, long base, int width) {
         if (width == 0) {
             Arrays.fill(values, from, from + count, base);
-            return;
-        }
-        if (width > MAX_UNALIGNED_WIDTH && width != Long.SIZE) {
+        } else if (BitLoops.isWidth(width)) {
+            int at = in.skip(BitLoops.packedBytes(count, width));
+            BitLoops.inUse().unpack(in.array(), at, base, width, values, from, from + count);
+        } else {
             throw new MalformedBytesException("numbers cannot be packed " + width + " bits wide");
         }
-        int length = byteLength(count, width);
-        int start = in.skip(length);
-        byte[] bytes = in.array();
-        if (bytes.length - start - length < Long.BYTES) {
-            // The last access would overrun the array, so read a padded copy.
-            bytes = Arrays.copyOfRange(bytes, start, start + length + Long.BYTES);
-            start = 0;
-        }
-        long mask = -1L >>> -width;
-        int at = from;
-        int bit = 0;
-        if (width <= MAX_NARROW_WIDTH) {
-            for (int end = from + count - 2; at < end; at += 3, bit += 3 * width) {
-                long word = wordAt(bytes, start, bit);
-                values[at] = base + (word & mask);
-                values[at + 1] = base + (word >>> width & mask);
-                values[at + 2] = base + ((word >>> (2 * width)) & mask);
-            }
-        }
-        for (int end = from + count; at < end; at++, bit += width) {
-            values[at] = base + (wordAt(bytes, start, bit) & mask);
-        }
-    }
-
-    private static long wordAt(byte[] bytes, int start, int bit) {
-        return (long) LONG.get(bytes, start + (bit >>> 3)) >>> (bit & 7);
-    }
-
-    private static int byteLength(int count, int width) {
-        return Math.ceilDiv(count * width, Byte.SIZE);
     }
 }

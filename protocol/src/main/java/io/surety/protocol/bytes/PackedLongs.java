@@ -45,7 +45,7 @@ public final class PackedLongs {
             for (int i = start; i < start + size; i++) {
                 bits |= values[i];
             }
-            writeFrame(out, 0, BitPacking.widthOf(bits), values, start, size, previous);
+            writeFrame(out, 0, BitLoops.widthOf(bits), values, start, size, previous);
             previous = values[start + size - 1];
         }
     }
@@ -182,22 +182,19 @@ public final class PackedLongs {
         // Spreading backwards overwrites only values that have been moved already.
         int middle = from + Long.bitCount(low);
         if (tag == COMMON) {
-            Arrays.fill(values, from + count, from + size, common);
-            moveMarked(values, high, middle, from + Long.SIZE, common);
-            moveMarked(values, low, from, from, common);
+            spreadMarked(values, high, middle, from + Long.SIZE, size - Long.SIZE, common);
+            spreadMarked(values, low, from, from, Math.min(size, Long.SIZE), common);
         } else {
             spreadRuns(values, high, middle, from + Long.SIZE, size - Long.SIZE);
             spreadRuns(values, low, from, from, Math.min(size, Long.SIZE));
         }
     }
 
-    /** Moves one bitmap word's values, which start at {@code source}, to their places, leaving the common value. */
-    private static void moveMarked(long[] values, long bitmap, int source, int target, long common) {
-        long reversed = Long.reverse(bitmap);
-        for (int i = source + Long.bitCount(bitmap) - 1; i >= source; i--, reversed &= reversed - 1) {
-            long value = values[i];
-            values[i] = common;
-            values[target + Long.SIZE - 1 - Long.numberOfTrailingZeros(reversed)] = value;
+    private static void spreadMarked(long[] values, long bitmap, int source, int target, int size, long common) {
+        if (size == Long.SIZE) {
+            BitLoops.inUse().spread(values, source, bitmap, target, common);
+        } else if (size > 0) {
+            BitLoops.spreadSome(values, source, bitmap, target, size, common);
         }
     }
 
@@ -249,7 +246,7 @@ public final class PackedLongs {
                 min = Math.min(min, values[i]);
                 max = Math.max(max, values[i]);
             }
-            int frameWidth = BitPacking.widthOf(max - min);
+            int frameWidth = BitLoops.widthOf(max - min);
             // A few steps are usually enough to show that steps are no narrower.
             long minDelta = Long.MAX_VALUE;
             long maxDelta = Long.MIN_VALUE;
@@ -258,12 +255,12 @@ public final class PackedLongs {
                 minDelta = Math.min(minDelta, values[i] - values[i - 1]);
                 maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
             }
-            int end = BitPacking.widthOf(maxDelta - minDelta) >= frameWidth ? sampled : from + size;
+            int end = BitLoops.widthOf(maxDelta - minDelta) >= frameWidth ? sampled : from + size;
             for (int i = sampled; i < end; i++) {
                 minDelta = Math.min(minDelta, values[i] - values[i - 1]);
                 maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
             }
-            return new Spread(min, frameWidth, minDelta, BitPacking.widthOf(maxDelta - minDelta));
+            return new Spread(min, frameWidth, minDelta, BitLoops.widthOf(maxDelta - minDelta));
         }
 
         int bestWidth() {

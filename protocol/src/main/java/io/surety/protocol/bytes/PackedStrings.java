@@ -9,6 +9,8 @@ import java.util.Map;
 
 /** A column of text: its distinct values in order of appearance, then each row's packed index among them. */
 public final class PackedStrings {
+    private static final char REPLACEMENT = 0xFFFD;
+
     private PackedStrings() {}
 
     /** Writes the first {@code count} values. The count is not stored. */
@@ -29,9 +31,13 @@ public final class PackedStrings {
         CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
         for (int i = 0; i < distinct.length; i++) {
             int length = in.getCount(in.remaining());
+            int at = in.skip(length);
+            distinct[i] = new String(in.array(), at, length, StandardCharsets.UTF_8);
             try {
-                distinct[i] = utf8.decode(ByteBuffer.wrap(in.array(), in.skip(length), length))
-                        .toString();
+                // The strict decoder is far slower, and needed only if something may have been replaced.
+                if (distinct[i].indexOf(REPLACEMENT) >= 0) {
+                    utf8.decode(ByteBuffer.wrap(in.array(), at, length));
+                }
             } catch (CharacterCodingException _) {
                 throw new MalformedBytesException("a text value is not UTF-8");
             }

@@ -1,6 +1,7 @@
 package io.surety.storage.block;
 
-import io.surety.kernels.Kernels;
+import io.surety.protocol.bytes.BitLoops;
+import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -37,7 +38,7 @@ final class BlockFormat {
 
     static byte[] join(int rows, LongArrayList entries, ByteWriter tiles) {
         ByteWriter head = new ByteWriter().putByte(VERSION).putVarint(rows).putVarint(entries.size());
-        TileColumn.putBits(head, entries.elements(), entries.size(), 0, ENTRY_BITS);
+        BitPacking.pack(head, entries.elements(), 0, entries.size(), 0, ENTRY_BITS);
         return new ByteWriter(head.size() + tiles.size())
                 .putRaw(head.reserve(0), 0, head.size())
                 .putRaw(tiles.reserve(0), 0, tiles.size())
@@ -57,7 +58,7 @@ final class BlockFormat {
         }
 
         int tilesStart() {
-            return entriesStart + Kernels.packedBytes(tiles, ENTRY_BITS);
+            return entriesStart + BitLoops.packedBytes(tiles, ENTRY_BITS);
         }
 
         int numberAt(int index) {
@@ -84,7 +85,7 @@ final class BlockFormat {
         }
 
         private long entryAt(int index) {
-            return Kernels.packedAt(head, entriesStart, ENTRY_BITS, index);
+            return BitLoops.packedAt(head, entriesStart, ENTRY_BITS, index);
         }
     }
 }

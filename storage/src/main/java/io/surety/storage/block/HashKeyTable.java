@@ -37,6 +37,7 @@ public final class HashKeyTable implements KeyTable {
     // Searching for one row waits for each cache miss in turn, so it pays only between long runs.
     private static final int FREE_SEARCHES = 4;
     private static final int ROWS_A_SEARCH = 6;
+    private static final int MOST_SKIPPED_IDS = 8;
 
     private final KeyIndex index;
     private final boolean sequenced;
@@ -52,6 +53,10 @@ public final class HashKeyTable implements KeyTable {
     private long oldestNewest = Long.MIN_VALUE;
 
     private int expectedId;
+
+    /** Keys that joined later are out of place, but mostly in order among themselves. */
+    private int lastStrayId;
+
     private int sweepHand;
     private long reuses;
 
@@ -100,7 +105,7 @@ public final class HashKeyTable implements KeyTable {
     /** Finds rows [from, from + count) into the same places of {@code ids}. They hold until {@link #reuses} changes. */
     public void findAll(ReadingBatch batch, int from, int count, int[] ids) {
         int end = from + count;
-        int followed = index.hasText() ? from : findInOrder(batch, from, end, ids);
+        int followed = findInOrder(batch, from, end, ids);
         index.findInStages(batch, followed, end - followed, ids);
     }
 
@@ -120,18 +125,32 @@ public final class HashKeyTable implements KeyTable {
             if (row == end) {
                 break;
             }
-            int id = expectedId + 1;
-            if (id >= idLimit || newestMs[id] == FREE || !index.matches(id, batch, row)) {
-                id = find(batch, row);
-                searches++;
+            int id = findSoonAfter(expectedId, batch, row);
+            boolean skipped = id != ABSENT;
+            if (!skipped) {
+                id = findSoonAfter(lastStrayId, batch, row);
+                if (id == ABSENT) {
+                    id = find(batch, row);
+                    searches++;
+                }
+                lastStrayId = id;
             }
             ids[row++] = id;
             // One key out of place does not end a run, but two in a row start another.
-            if (id != ABSENT && (run == 0 || id == expectedId + 1)) {
+            if (id != ABSENT && (run == 0 || skipped)) {
                 expectedId = id + 1;
             }
         }
         return row;
+    }
+
+    private int findSoonAfter(int passedId, ReadingBatch batch, int row) {
+        for (int id = passedId + 1; id <= passedId + MOST_SKIPPED_IDS && id < idLimit; id++) {
+            if (index.matches(id, batch, row) && (freeIds.isEmpty() || newestMs[id] != FREE)) {
+                return id;
+            }
+        }
+        return ABSENT;
     }
 
     /** How many rows from this one on have the ids from the expected one on, up to a limit. */
@@ -275,14 +294,14 @@ public final class HashKeyTable implements KeyTable {
         long startMs = BlockColumns.startMs(slide);
         for (int row = from, end; row < to; row = end) {
             // Looking far ahead would be wasted if the very next row stops it.
-            int ahead = Math.min(to, row + 8 * (row - from));
-            end = sequenced || ids[row] == ABSENT ? row : SlideReadings.endOfRun(ids, row, ahead);
+            int most = Long.SIZE + 8 * (row - from);
+            end = sequenced || ids[row] == ABSENT ? row : SlideReadings.endOfRun(ids, row, to, most);
             int reached;
             if (end > row) {
                 reached =
                         Kernels.best().raiseWhileWithin(timesMs, row, end, startMs, startMs + 999, newestMs, ids[row]);
             } else {
-                end = Math.min(to, row + SlideReadings.SHORTEST_RUN);
+                end = Math.min(to, row + Long.SIZE);
                 reached = noteEach(batch, timesMs, row, end, startMs, ids);
             }
             if (reached < end) {

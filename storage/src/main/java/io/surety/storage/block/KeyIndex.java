@@ -45,10 +45,6 @@ final class KeyIndex {
         texts = new String[parts][0];
     }
 
-    boolean hasText() {
-        return anyText;
-    }
-
     long textBytes() {
         return textBytes;
     }
@@ -125,8 +121,15 @@ final class KeyIndex {
         }
     }
 
-    /** How many rows from this one on have the numeric keys of the ids from {@code firstId} on, up to a limit. */
+    /** How many rows from this one on have the keys of the ids from {@code firstId} on, up to a limit. */
     int matchingRun(ReadingBatch batch, int row, int firstId, int limit) {
+        if (anyText) {
+            int equal = 0;
+            while (equal < limit && matches(firstId + equal, batch, row + equal)) {
+                equal++;
+            }
+            return equal;
+        }
         int run = limit;
         // The last part is the finest, and so finds the run's end soonest.
         for (int part = parts - 1; part >= 0; part--) {

@@ -17,6 +17,9 @@ final class OpenTile {
     private final int[] @Nullable [] highs;
     private int halves;
 
+    /** Whether any column has a high half. */
+    private boolean wide;
+
     OpenTile(int columns) {
         lows = new int[columns][];
         highs = new int[columns][];
@@ -53,6 +56,16 @@ final class OpenTile {
     }
 
     void set(int position, int place, long value) {
+        int[] low = lows[position];
+        if (wide || value != (low == null ? 0 : (int) value)) {
+            setHalves(position, place, value);
+        } else if (low != null) {
+            low[place] = (int) value;
+        }
+    }
+
+    private void setHalves(int position, int place, long value) {
+        wide |= value != (int) value;
         if (lows[position] != null || value != 0) {
             half(lows, position)[place] = (int) value;
         }

@@ -8,6 +8,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,29 +53,55 @@ final class PlacedRows {
         return tile;
     }
 
-    /** Says whether the key's place in its tile was free. */
-    boolean put(OpenTile tile, int keyId, long[][] columns, int row, long startMs) {
-        int place = keyId & (Tiles.KEYS - 1);
-        if (!tile.claim(place)) {
-            return false;
+    /** Takes the places of up to 64 rows where those exist and are free, and returns a bit for each that got its own. */
+    long claimAll(int[] keyIds, int from, int to) {
+        long claimed = 0;
+        for (int row = from; row < to; row++) {
+            OpenTile tile = tile(keyIds[row] >>> BlockFormat.KEY_BITS);
+            if (tile != null && tile.claim(keyIds[row] & (Tiles.KEYS - 1))) {
+                claimed |= 1L << (row - from);
+            }
         }
-        int time = columns.length - 1;
-        for (int position = 0; position < time; position++) {
-            tile.set(position, place, columns[position][row]);
-        }
-        tile.set(time, place, columns[time][row] - startMs);
-        size++;
-        return true;
+        return claimed;
     }
 
-    /** The same for all of the rows [from, to) or none. Their ids are consecutive, and within the tile. */
+    /** Fills a place that has been taken. */
+    void put(int keyId, long[][] columns, int row, long startMs) {
+        for (int position = 0; position < columns.length; position++) {
+            set(position, keyId, columns[position][row] - baseOf(position, startMs));
+        }
+        size++;
+    }
+
+    /** The same for the rows from one on that have a bit. */
+    void putAll(int[] keyIds, long[][] columns, int from, long rows, long startMs) {
+        for (int position = 0; position < columns.length; position++) {
+            long[] column = columns[position];
+            long base = baseOf(position, startMs);
+            for (long left = rows; left != 0; left &= left - 1) {
+                int row = from + Long.numberOfTrailingZeros(left);
+                set(position, keyIds[row], column[row] - base);
+            }
+        }
+        size += Long.bitCount(rows);
+    }
+
+    private void set(int position, int keyId, long value) {
+        Objects.requireNonNull(byNumber[keyId >>> BlockFormat.KEY_BITS]).set(position, keyId & (Tiles.KEYS - 1), value);
+    }
+
+    private long baseOf(int position, long startMs) {
+        return position == layout.timePosition() ? startMs : 0;
+    }
+
+    /** Places all of the rows [from, to) or none, and says which. Their ids are consecutive, and within the tile. */
     boolean putRun(OpenTile tile, int firstId, long[][] columns, int from, int to, long startMs) {
         int place = firstId % Tiles.KEYS;
         if (!tile.claim(place, place + to - from)) {
             return false;
         }
         for (int position = 0; position < columns.length; position++) {
-            tile.set(position, place, columns[position], from, to, position == layout.timePosition() ? startMs : 0);
+            tile.set(position, place, columns[position], from, to, baseOf(position, startMs));
         }
         size += to - from;
         return true;

@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
+import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -181,14 +182,14 @@ final class Sealer {
                     values[row++] = (long) word * Long.SIZE + Long.numberOfTrailingZeros(bits);
                 }
             }
-            TileColumn.putBits(out, values, firsts, 0, BlockFormat.KEY_BITS);
+            BitPacking.pack(out, values, 0, firsts, 0, BlockFormat.KEY_BITS);
         } else if (firsts < Tiles.KEYS) {
-            TileColumn.putBits(out, present, Tiles.WORDS, 0, Long.SIZE);
+            BitPacking.pack(out, present, 0, Tiles.WORDS, 0, Long.SIZE);
         }
         for (int i = 0; i < extras.size(); i++) {
             values[i] = placeOf(extras.getInt(i));
         }
-        TileColumn.putBits(out, values, extras.size(), 0, BlockFormat.KEY_BITS);
+        BitPacking.pack(out, values, 0, extras.size(), 0, BlockFormat.KEY_BITS);
     }
 
     /** Puts a column's values in the order of the rows. */

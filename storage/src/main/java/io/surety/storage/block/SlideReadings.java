@@ -4,6 +4,7 @@ import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.BitLoops;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
@@ -21,7 +22,7 @@ public final class SlideReadings {
     private static final int ROWS_A_TILE = 384;
 
     /** Fewer consecutive ids are quicker one by one. */
-    static final int SHORTEST_RUN = 32;
+    private static final int SHORTEST_RUN = 32;
 
     private static final int FEWEST_TO_PACK = 32;
     private static final int FEWEST_THAT_SAVE = 4;
@@ -109,48 +110,67 @@ public final class SlideReadings {
     /** Adds a row of this slide whose identity is new. */
     public void add(int keyId, ReadingBatch batch, int row) {
         changing();
-        addOne(keyId, layout.arraysOf(batch), row);
+        long[][] columns = layout.arraysOf(batch);
+        if (claimOrList(keyId, columns, row, looseRows() + 1)) {
+            placed.put(keyId, columns, row, BlockColumns.startMs(slide));
+        }
     }
 
     /** Like {@link #add}, for rows [from, to). */
     public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
         changing();
         long[][] columns = layout.arraysOf(batch);
+        int looseAfter = looseRows() + to - from;
         for (int row = from, end; row < to; row = end) {
             int id = keyIds[row];
-            end = endOfRun(keyIds, row, Math.min(to, row + Tiles.KEYS - id % Tiles.KEYS));
-            OpenTile tile = end == row ? null : tileFor(id, end - row);
+            end = endOfRun(keyIds, row, to, Tiles.KEYS - id % Tiles.KEYS);
+            OpenTile tile = end == row ? null : tileFor(id, looseAfter);
             if (tile == null || !placed.putRun(tile, id, columns, row, end, BlockColumns.startMs(slide))) {
-                end = Math.min(to, row + SHORTEST_RUN);
-                for (int each = row; each < end; each++) {
-                    addOne(keyIds[each], columns, each);
-                }
+                end = Math.min(to, row + Long.SIZE);
+                addScattered(keyIds, columns, row, end, looseAfter);
             }
         }
     }
 
-    /** The end of the consecutive ids from a row on, or that row if they are too few to matter. */
-    static int endOfRun(int[] ids, int from, int to) {
-        boolean likely = to - from >= SHORTEST_RUN && ids[from + SHORTEST_RUN - 1] - ids[from] == SHORTEST_RUN - 1;
-        return likely ? Kernels.best().endOfConsecutive(ids, from, to) : from;
-    }
-
-    private void addOne(int keyId, long[][] columns, int row) {
-        long startMs = BlockColumns.startMs(slide);
-        OpenTile tile = tileFor(keyId, 1);
-        if (tile == null || !placed.put(tile, keyId, columns, row, startMs)) {
-            if (listed.size() == 0) {
-                listed = new ListedRows(layout);
-            }
-            listed.add(ListedRows.stampOf(keyId, columns[columns.length - 1][row] - startMs), columns, row);
+    /** At most 64 rows. Each step is a short loop, so that their cache misses overlap. */
+    private void addScattered(int[] keyIds, long[][] columns, int from, int to, int looseAfter) {
+        long claimed = placed.claimAll(keyIds, from, to);
+        for (long left = ~claimed & BitLoops.maskOf(to - from); left != 0; left &= left - 1) {
+            int row = from + Long.numberOfTrailingZeros(left);
+            claimed |= claimOrList(keyIds[row], columns, row, looseAfter) ? Long.lowestOneBit(left) : 0;
         }
+        placed.putAll(keyIds, columns, from, claimed, BlockColumns.startMs(slide));
     }
 
-    private @Nullable OpenTile tileFor(int keyId, int comingRows) {
+    /** The end of up to so many consecutive ids from a row on, or that row if few seem to follow. */
+    static int endOfRun(int[] ids, int from, int to, int most) {
+        int probe = Math.min(to - from, SHORTEST_RUN) - 1;
+        return probe > 0 && ids[from + probe] - ids[from] == probe
+                ? Kernels.best().endOfConsecutive(ids, from, Math.min(to, from + most))
+                : from;
+    }
+
+    /** Says whether a row has got its key's place, which the caller fills. */
+    private boolean claimOrList(int keyId, long[][] columns, int row, int looseAfter) {
+        OpenTile tile = tileFor(keyId, looseAfter);
+        if (tile != null && tile.claim(keyId % Tiles.KEYS)) {
+            return true;
+        }
+        if (listed.size() == 0) {
+            listed = new ListedRows(layout);
+        }
+        listed.add(
+                ListedRows.stampOf(keyId, columns[layout.timePosition()][row] - BlockColumns.startMs(slide)),
+                columns,
+                row);
+        return false;
+    }
+
+    private @Nullable OpenTile tileFor(int keyId, int looseAfter) {
         int number = keyId >>> BlockFormat.KEY_BITS;
         OpenTile tile = placed.tile(number);
         // The number counts too, for the table of tiles.
-        if (tile != null || !spares.placing || looseRows() + comingRows < (placed.tiles() + 1) * ROWS_A_TILE + number) {
+        if (tile != null || !spares.placing || looseAfter < (placed.tiles() + 1) * ROWS_A_TILE + number) {
             return tile;
         }
         if (placed.tiles() == 0) {

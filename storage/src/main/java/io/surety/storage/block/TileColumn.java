@@ -1,11 +1,12 @@
 package io.surety.storage.block;
 
 import io.surety.kernels.Kernels;
+import io.surety.protocol.bytes.BitLoops;
+import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /**
  * Encodes about a thousand numbers so that kernels can decode them. Equal values give equal bytes, and their number is not
@@ -34,7 +35,7 @@ public final class TileColumn {
             int others = kernels.markOthers(values, count, 0, marks);
             // A bitmap slows decoding, so it must save twice its size.
             if ((long) (count - others) * width() > 2L * Long.SIZE * wordsOf(count)) {
-                putBits(out.putByte(ZEROS), marks, wordsOf(count), 0, Long.SIZE);
+                BitPacking.pack(out.putByte(ZEROS), marks, 0, wordsOf(count), 0, Long.SIZE);
                 kernels.extremes(kept, 0, kernels.compress(values, count, marks, kept), extremes);
                 writePlain(out, kept, others);
                 return;
@@ -71,38 +72,19 @@ public final class TileColumn {
         int others = kind == ZEROS ? readMarks(in, count) : count;
         int width = kind == ZEROS ? in.getByte() : kind;
         var _ = in.getSigned();
-        in.skip(Kernels.packedBytes(others, width));
-    }
-
-    static void putBits(ByteWriter out, long[] values, int count, long base, int width) {
-        int length = Kernels.packedBytes(count, width);
-        if (length > 0) {
-            Kernels.best().pack(values, count, base, width, out.reserve(length + Kernels.SPARE_BYTES), out.size());
-            out.resize(out.size() + length);
-        }
-    }
-
-    static void getBits(ByteReader in, long[] into, int count, long base, int width) {
-        if (width == 0) {
-            Arrays.fill(into, 0, count, base);
-        } else {
-            Kernels.best().unpack(in.array(), in.skip(Kernels.packedBytes(count, width)), base, width, into, count);
-        }
+        in.skip(BitLoops.packedBytes(others, width));
     }
 
     private int width() {
-        return Kernels.widthOf(extremes[1] - extremes[0]);
+        return BitLoops.widthOf(extremes[1] - extremes[0]);
     }
 
     private void writePlain(ByteWriter out, long[] values, int count) {
-        putBits(out.putByte(width()).putSigned(extremes[0]), values, count, extremes[0], width());
+        BitPacking.pack(out.putByte(width()).putSigned(extremes[0]), values, 0, count, extremes[0], width());
     }
 
     private static void readPlain(ByteReader in, int width, long[] into, int count) {
-        if (!Kernels.isWidth(width)) {
-            throw new MalformedBytesException("a column is of the unknown kind " + width);
-        }
-        getBits(in, into, count, in.getSigned(), width);
+        BitPacking.unpack(in, into, 0, count, in.getSigned(), width);
     }
 
     /** Returns how many rows are marked. */

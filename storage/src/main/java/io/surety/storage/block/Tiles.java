@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -205,7 +206,7 @@ public final class Tiles {
 
     private void readKeys(ByteReader in, int count) {
         extraKeys = LongArrays.grow(extraKeys, count, 0);
-        TileColumn.getBits(in, extraKeys, count, 0, BlockFormat.KEY_BITS);
+        BitPacking.unpack(in, extraKeys, 0, count, 0, BlockFormat.KEY_BITS);
     }
 
     private void listPresent(int firstId) {

@@ -71,7 +71,7 @@ final class Run {
                 wide[i] = entries[from + i];
             }
             int length = Kernels.packedBytes(count, width);
-            Kernels.best().pack(wide, count, 0, width, out.reserve(length + Kernels.SPARE_BYTES), start);
+            Kernels.pack(wide, 0, count, 0, width, out.reserve(length + Kernels.SPARE_BYTES), start);
             out.resize(start + length);
             PackedLongs.write(out, values, from, count);
             directory.putLong(values[from + count - 1]).putInt(out.size());
@@ -135,7 +135,7 @@ final class Run {
         ByteReader in = file.checked(bytes, offset, ends[page] - offsetOf(page), checksums[page]);
         int count = Math.min(PAGE, address.size - page * PAGE);
         int at = in.skip(Kernels.packedBytes(count, address.placeBits));
-        Kernels.best().unpack(bytes, at, 0, address.placeBits, entries, count);
+        Kernels.best().unpack(bytes, at, 0, address.placeBits, entries, 0, count);
         PackedLongs.read(in, values, 0, count);
         return count;
     }
