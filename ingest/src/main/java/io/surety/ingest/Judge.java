@@ -249,7 +249,7 @@ final class Judge {
         if (!tenure.owns(slide)) {
             return Finding.ELSEWHERE;
         }
-        if (timeMs > lastSureTimeMs && (timeMs > lastTimeMs || refusals.mayInclude(slide, arrivedMs))) {
+        if (isEarly(timeMs, slide)) {
             return judgeEarlyRow(keys, row, knownId, slide);
         }
         Cursor cursor = cursorOf(slide);
@@ -301,6 +301,10 @@ final class Judge {
         return null;
     }
 
+    private boolean isEarly(long timeMs, long slide) {
+        return timeMs > lastSureTimeMs && (timeMs > lastTimeMs || refusals.mayInclude(slide, arrivedMs));
+    }
+
     /** For a row that was in the future when this attempt began. */
     private Finding judgeEarlyRow(HashKeyTable keys, int row, int knownId, long slide) {
         // It may have been saved under a longer ahead.
@@ -346,7 +350,7 @@ final class Judge {
     private int saveFollowing(int saved, int end) {
         long slide = StreamSchema.slideOf(timeOf(saved));
         Cursor cursor = cursorOf(slide);
-        if (cursor.readings == null || cursor.mayBeRefused || slide * 1000 - 1 > lastSureTimeMs) {
+        if (cursor.readings == null || cursor.mayBeRefused || isEarly(slide * 1000 - 1, slide)) {
             return saved;
         }
         int from = saved + 1;
