@@ -41,7 +41,7 @@ final class Drills {
                 new Drill("markOthers", this::markOthers),
                 new Drill("endOfConsecutive", this::endOfConsecutive),
                 new Drill("raiseWhileWithin", this::raiseWhileWithin),
-                new Drill("markNonZero", this::markNonZero),
+                new Drill("markAny", this::markAny),
                 new Drill("spread", this::spread),
                 new Drill("narrow", this::narrow),
                 new Drill("compress", this::compress),
@@ -85,12 +85,12 @@ final class Drills {
         return kernels.raiseWhileWithin(values, from, count, 10, 16, answers, from / 2) + digest(answers, count);
     }
 
-    private long markNonZero(Kernels kernels) {
+    private long markAny(Kernels kernels) {
         int count = drawValues();
         for (int i = 0; i < count; i++) {
             bytes[3 + i] = (byte) (values[i] << (count % Byte.SIZE));
         }
-        return kernels.markNonZero(bytes, 3, count, marks) + digest(marks, wordsOf(count));
+        return kernels.markAny(bytes, 3, count, (byte) random.nextInt(), marks) + digest(marks, wordsOf(count));
     }
 
     private long spread(Kernels kernels) {

@@ -62,18 +62,18 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
         return marked;
     }
 
-    /** As {@link #markOthers}, for the bytes from {@code at} on that are not 0. */
-    public int markNonZero(byte[] bytes, int at, int count, long[] marks) {
-        return markNonZeroFrom(0, bytes, at, count, marks);
+    /** As {@link #markOthers}, for the bytes from {@code at} on that have any of some bits. */
+    public int markAny(byte[] bytes, int at, int count, byte bits, long[] marks) {
+        return markAnyFrom(0, bytes, at, count, bits, marks);
     }
 
-    static int markNonZeroFrom(int from, byte[] bytes, int at, int count, long[] marks) {
+    static int markAnyFrom(int from, byte[] bytes, int at, int count, byte bits, long[] marks) {
         int marked = 0;
         for (int first = from; first < count; first += Long.SIZE) {
             int places = Math.min(Long.SIZE, count - first);
             long word = 0;
             for (int i = 0; i < places; i += Long.BYTES) {
-                long eight = wordAt(bytes, at + first + i);
+                long eight = wordAt(bytes, at + first + i) & (Byte.toUnsignedLong(bits) * 0x0101010101010101L);
                 long topBits = (((eight & LOW_SEVENS) + LOW_SEVENS) | eight) & ~LOW_SEVENS;
                 word |= (topBits * GATHER_TOP_BITS) >>> 56 << i;
             }

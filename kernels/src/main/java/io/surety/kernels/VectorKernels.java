@@ -73,15 +73,17 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
-    public int markNonZero(byte[] bytes, int at, int count, long[] marks) {
+    public int markAny(byte[] bytes, int at, int count, byte bits, long[] marks) {
         int whole = count & -Long.SIZE;
         int marked = 0;
         for (int i = 0; i < whole; i += Long.SIZE) {
             long word = ByteVector.fromArray(BYTES, bytes, at + i)
+                    .and(bits)
                     .compare(NE, (byte) 0)
                     .toLong();
             if (LANES == 4) {
                 word |= ByteVector.fromArray(BYTES, bytes, at + i + 32)
+                                .and(bits)
                                 .compare(NE, (byte) 0)
                                 .toLong()
                         << 32;
@@ -89,7 +91,7 @@ final class VectorKernels extends Kernels {
             marks[i >>> 6] = word;
             marked += Long.bitCount(word);
         }
-        return marked + markNonZeroFrom(whole, bytes, at, count, marks);
+        return marked + markAnyFrom(whole, bytes, at, count, bits, marks);
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The counts of 2^bits neighbouring values within a bucket, addressed by their offsets in that bucket. A node takes
  * the form that suits how many of them occur, so memory follows the distinct values, up and down.
  */
-abstract sealed class CountNode permits SortedLeaf, DenseLeaf, CountBranch {
+abstract sealed class CountNode permits SortedLeaf, DenseLeaf, PlaneLeaf, CountBranch {
     static final int MAX_DENSE_BITS = 12;
     private static final int MAX_SORTED_PAIRS = 256;
 
@@ -31,21 +31,36 @@ abstract sealed class CountNode permits SortedLeaf, DenseLeaf, CountBranch {
      * @return the node to use in this one's place, or null if nothing is left
      */
     final @Nullable CountNode update(Pairs pairs, int from, int to, int sign) {
-        int sortedLimit = (int) Math.min(MAX_SORTED_PAIRS, 1L << bits >> 4);
         CountNode node = this;
-        if (sign > 0 && this instanceof SortedLeaf && distinct + (to - from) > sortedLimit) {
+        if (sign > 0 && this instanceof SortedLeaf && distinct + (to - from) > sortedLimit()) {
             node = copyTo(bits <= MAX_DENSE_BITS ? new DenseLeaf(base, bits) : new CountBranch(base, bits));
         }
         node.apply(pairs, from, to, sign);
-        if (node.distinct == 0) {
+        return node.shrunk();
+    }
+
+    /** The same for a bucket's root. */
+    final @Nullable CountNode update(Planes change, long readings, int sign) {
+        PlaneLeaf leaf = this instanceof PlaneLeaf same ? same : copyTo(new PlaneLeaf(bits));
+        leaf.apply(change, readings, sign);
+        return leaf.shrunk();
+    }
+
+    final @Nullable CountNode shrunk() {
+        if (distinct == 0) {
             return null;
         }
         // Only at half the limit, so that a node near it does not change form every slide.
-        boolean shrunk = node.distinct < sortedLimit / 2 && !(node instanceof SortedLeaf);
-        return shrunk ? node.copyTo(new SortedLeaf(base, bits)) : node;
+        return distinct < sortedLimit() / 2 && !(this instanceof SortedLeaf)
+                ? copyTo(new SortedLeaf(base, bits))
+                : this;
     }
 
-    private CountNode copyTo(CountNode empty) {
+    private int sortedLimit() {
+        return (int) Math.min(MAX_SORTED_PAIRS, 1L << bits >> 4);
+    }
+
+    private <T extends CountNode> T copyTo(T empty) {
         Pairs pairs = new Pairs((int) distinct);
         appendTo(pairs);
         empty.apply(pairs, 0, pairs.size, 1);

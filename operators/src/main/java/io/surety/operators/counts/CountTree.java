@@ -6,6 +6,7 @@ import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The prefix-count tree: how often each value occurs, as a total and a {@link CountNode} for each bucket. */
@@ -13,13 +14,17 @@ final class CountTree {
     static final int END_OF_BUCKET = 0;
     static final int SORTED_LEAF = 1;
     static final int DENSE_LEAF = 2;
+    static final int PLANE_LEAF = 3;
 
     /** What reaching a node or changing a sorted leaf costs, in updates of a dense leaf. */
     private static final int SPARSE_WORK = 40;
 
+    private static final int WORK_A_WORD_OF_PLANES = 3;
+
     private final BucketTotals totals = new BucketTotals();
     private final @Nullable CountNode[] roots = new CountNode[Buckets.COUNT];
     private final Pairs scratch = new Pairs();
+    private final Planes planes = new Planes();
     private long nodeBytes;
 
     /**
@@ -31,17 +36,23 @@ final class CountTree {
     long apply(CountsReader slide, int sign) {
         long work = 0;
         for (; slide.hasSection(); slide.advance()) {
-            scratch.size = 0;
-            slide.appendPairsTo(scratch);
             CountNode root = roots[slide.bucket()];
-            boolean dense = root != null && root.distinct > 1L << root.bits >> 4;
-            work += SPARSE_WORK + (long) scratch.size * (dense ? 1 : SPARSE_WORK);
-            applyScratch(slide.bucket(), sign);
+            if (root instanceof PlaneLeaf || slide.hasPlanes()) {
+                slide.readPlanes(planes, scratch);
+                work += SPARSE_WORK + (long) planes.words() * WORK_A_WORD_OF_PLANES;
+                change(slide.bucket(), node -> node.update(planes, slide.readings(), sign));
+            } else {
+                scratch.size = 0;
+                slide.appendPairsTo(scratch);
+                boolean dense = root != null && root.distinct > 1L << root.bits >> 4;
+                work += SPARSE_WORK + (long) scratch.size * (dense ? 1 : SPARSE_WORK);
+                change(slide.bucket(), node -> node.update(scratch, 0, scratch.size, sign));
+            }
         }
         return work;
     }
 
-    private void applyScratch(int bucket, int sign) {
+    private void change(int bucket, Function<CountNode, @Nullable CountNode> update) {
         CountNode before = roots[bucket];
         if (before == null) {
             before = new SortedLeaf(0, Buckets.widthBits(bucket));
@@ -49,14 +60,17 @@ final class CountTree {
             nodeBytes -= before.heapBytes();
         }
         long totalBefore = before.total;
-        CountNode after = before.update(scratch, 0, scratch.size, sign);
+        CountNode after = update.apply(before);
         roots[bucket] = after;
         nodeBytes += after == null ? 0 : after.heapBytes();
         totals.add(bucket, (after == null ? 0 : after.total) - totalBefore);
     }
 
     long heapBytes() {
-        return nodeBytes + scratch.heapBytes() + HeapSize.ofArray(Buckets.COUNT, HeapSize.REFERENCE + Long.BYTES);
+        return nodeBytes
+                + scratch.heapBytes()
+                + planes.heapBytes()
+                + HeapSize.ofArray(Buckets.COUNT, HeapSize.REFERENCE + Long.BYTES);
     }
 
     long total() {
@@ -99,8 +113,13 @@ final class CountTree {
         CountTree tree = new CountTree();
         for (int bucket = in.getCount(Buckets.COUNT); bucket < Buckets.COUNT; bucket = in.getCount(Buckets.COUNT)) {
             for (int kind = in.getByte(); kind != END_OF_BUCKET; kind = in.getByte()) {
-                readLeaf(in, kind, tree.scratch);
-                tree.applyScratch(bucket, 1);
+                if (kind == PLANE_LEAF) {
+                    tree.planes.read(Buckets.widthBits(bucket), in);
+                    tree.change(bucket, node -> node.update(tree.planes, tree.planes.total(), 1));
+                } else {
+                    readLeaf(in, kind, tree.scratch);
+                    tree.change(bucket, node -> node.update(tree.scratch, 0, tree.scratch.size, 1));
+                }
             }
         }
         return tree;

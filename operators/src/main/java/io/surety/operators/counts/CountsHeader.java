@@ -7,11 +7,13 @@ import io.surety.protocol.bytes.MalformedBytesException;
 /** What encoded counts start with, so that totals need none of the pairs. */
 record CountsHeader(long count, WideSum sum, long failures, long pairs) {
     static final int MAX_BYTES = 51;
-    private static final int FORMAT_VERSION = 1;
+
+    /** Version 1 is the same, but has no {@link Planes}. */
+    private static final int FORMAT_VERSION = 2;
 
     static CountsHeader read(ByteReader in) {
         int version = in.getByte();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new MalformedBytesException("counts have format " + version + ", not " + FORMAT_VERSION);
         }
         long count = in.getVarint();

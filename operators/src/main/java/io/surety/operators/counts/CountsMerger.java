@@ -6,6 +6,10 @@ import java.util.List;
 final class CountsMerger {
     private final CountsReader[] readers;
     private final CountsWriter writer;
+    private final PairCombiner combiner = new PairCombiner();
+    private final Pairs pairs = new Pairs();
+    private final Planes sum = new Planes();
+    private final Planes term = new Planes();
 
     CountsMerger(List<byte[]> inputs) {
         readers = new CountsReader[inputs.size()];
@@ -27,30 +31,42 @@ final class CountsMerger {
             buckets[i] = readers[i].bucket();
         }
         int[] sources = new int[readers.length];
-        PairCombiner combiner = new PairCombiner();
-        Pairs combined = new Pairs();
         for (int bucket = least(buckets); bucket < Buckets.COUNT; bucket = least(buckets)) {
             int found = 0;
             for (int i = 0; i < buckets.length; i++) {
                 sources[found] = i;
                 found += (buckets[i] - bucket - 1) >>> 31;
             }
-            for (int i = 0; i < found; i++) {
-                CountsReader reader = readers[sources[i]];
-                if (found == 1) {
-                    writer.copy(reader);
-                } else {
-                    combiner.add(reader);
-                }
-                reader.advance();
-                buckets[sources[i]] = reader.bucket();
+            if (found == 1) {
+                writer.copy(readers[sources[0]]);
+            } else if (readers[sources[0]].hasPlanes()) {
+                addPlanes(bucket, sources, found);
+            } else {
+                addPairs(bucket, sources, found);
             }
-            if (found > 1) {
-                combiner.drainTo(combined);
-                writer.drain(bucket, combined);
+            for (int i = 0; i < found; i++) {
+                readers[sources[i]].advance();
+                buckets[sources[i]] = readers[sources[i]].bucket();
             }
         }
         return writer.toBytes();
+    }
+
+    private void addPlanes(int bucket, int[] sources, int found) {
+        readers[sources[0]].readPlanes(sum, pairs);
+        for (int i = 1; i < found; i++) {
+            readers[sources[i]].readPlanes(term, pairs);
+            sum.add(term, 1);
+        }
+        writer.write(bucket, sum, sum.pairs());
+    }
+
+    private void addPairs(int bucket, int[] sources, int found) {
+        for (int i = 0; i < found; i++) {
+            combiner.add(readers[sources[i]]);
+        }
+        combiner.drainTo(pairs);
+        writer.drain(bucket, pairs);
     }
 
     private static int least(int[] buckets) {

@@ -66,12 +66,40 @@ final class CountsReader {
         }
     }
 
+    /** Whether the section is stored as {@link Planes}. It can be read in either form. */
+    boolean hasPlanes() {
+        return Planes.suit(bucket, pairs, 1) && pastSum().getByte() == CountsWriter.PLANES;
+    }
+
     void appendPairsTo(Pairs into) {
+        if (hasPlanes()) {
+            Planes planes = new Planes();
+            readPlanes(planes, into);
+            planes.appendTo(into);
+        } else {
+            into.appendFrom(pastSum(), pairs);
+        }
+    }
+
+    /** The spare pairs are overwritten unless the section {@link #hasPlanes}. */
+    void readPlanes(Planes into, Pairs spare) {
+        ByteReader payload = pastSum();
+        if (hasPlanes()) {
+            payload.skip(1);
+            into.read(Buckets.widthBits(bucket), payload);
+        } else {
+            spare.size = 0;
+            spare.appendFrom(payload, pairs);
+            into.set(Buckets.widthBits(bucket), spare, 0, pairs);
+        }
+    }
+
+    private ByteReader pastSum() {
         ByteReader payload = payload();
         if (pairs >= Pairs.LEAST_PACKED) {
             new WideSum().addFrom(payload);
         }
-        into.appendFrom(payload, pairs);
+        return payload;
     }
 
     /** Copies the section's bytes, and adds its values to a sum. */

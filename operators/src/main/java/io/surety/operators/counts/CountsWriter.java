@@ -5,11 +5,16 @@ import io.surety.protocol.bytes.ByteWriter;
 /**
  * Encodes one slide's counts: a {@link CountsHeader}, then a section for each bucket that has readings, in order.
  *
- * <pre>section = bucket, pairs, readings, length of the rest, [sum, if the pairs are packed], pairs</pre>
+ * <pre>section = bucket, pairs, readings, length of the rest, [sum, unless the pairs are few], pairs or planes</pre>
  *
  * A section's bytes depend on its own pairs alone, so it can be copied or passed over without decoding.
  */
 final class CountsWriter {
+    /** Comes before {@link Planes}, where {@link Pairs} have a width. */
+    static final int PLANES = Long.SIZE + 1;
+
+    private final Planes sparePlanes = new Planes();
+    private final Pairs sparePairs = new Pairs();
     private final ByteWriter sections;
     private final ByteWriter payload = new ByteWriter();
     private final WideSum sum = new WideSum();
@@ -34,7 +39,34 @@ final class CountsWriter {
         if (size >= Pairs.LEAST_PACKED) {
             bucketSum.write(payload);
         }
-        pairs.drainTo(payload);
+        if (Planes.suit(bucket, size, 1) && Planes.suit(bucket, size, pairs.depth(0, size))) {
+            sparePlanes.set(Buckets.widthBits(bucket), pairs, 0, size);
+            sparePlanes.write(payload.putByte(PLANES));
+            pairs.size = 0;
+        } else {
+            pairs.drainTo(payload);
+        }
+        endSection(bucket, size, readings);
+    }
+
+    /** Writes the same bytes as their pairs would give, of which there are so many. */
+    void write(int bucket, Planes planes, int size) {
+        if (!Planes.suit(bucket, size, planes.depth())) {
+            planes.appendTo(sparePairs);
+            drain(bucket, sparePairs);
+            return;
+        }
+        long readings = planes.total();
+        bucketSum.clear();
+        bucketSum.addProduct(Buckets.lowest(bucket), readings);
+        bucketSum.addProduct(planes.offsetSum(), 1);
+        payload.resize(0);
+        bucketSum.write(payload);
+        planes.write(payload.putByte(PLANES));
+        endSection(bucket, size, readings);
+    }
+
+    private void endSection(int bucket, int size, long readings) {
         sections.putVarint(bucket).putVarint(size).putVarint(readings).putVarint(payload.size());
         sections.putRaw(payload.reserve(0), 0, payload.size());
         sum.add(bucketSum);

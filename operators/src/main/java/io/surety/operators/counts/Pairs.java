@@ -46,6 +46,15 @@ final class Pairs {
         counts[size++] = count;
     }
 
+    /** The bits of the greatest count among pairs[from, to). */
+    int depth(int from, int to) {
+        long all = 0;
+        for (int i = from; i < to; i++) {
+            all |= counts[i];
+        }
+        return Long.SIZE - Long.numberOfLeadingZeros(all);
+    }
+
     /** In sorted pairs, the first index in [from, to) whose offset is above {@code offset}, or {@code to}. */
     int firstAbove(long offset, int from, int to) {
         return firstAbove(offsets, offset, from, to);

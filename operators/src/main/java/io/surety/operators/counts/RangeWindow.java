@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * It answers only where {@link #seek} last arrived, and not once a later seek has begun to move it.
  */
 public final class RangeWindow {
-    private static final int CHECKPOINT_VERSION = 1;
+    /** Version 1 is the same, but has no {@link PlaneLeaf}. */
+    private static final int CHECKPOINT_VERSION = 2;
 
     // Work is counted in pairs, which take about 4 ns each.
     private static final long WORK_PER_SEEK = 750_000;
@@ -245,7 +246,7 @@ public final class RangeWindow {
     public long restore(byte[] checkpoint) {
         ByteReader in = new ByteReader(checkpoint);
         int version = in.getByte();
-        if (version != CHECKPOINT_VERSION) {
+        if (version < 1 || version > CHECKPOINT_VERSION) {
             throw new MalformedBytesException("a checkpoint has format " + version + ", not " + CHECKPOINT_VERSION);
         }
         if (in.getBoolean() != (tree != null)) {

@@ -41,6 +41,11 @@ final class RunCounter {
         }
     }
 
+    void addBucket(int next, Planes counted, int pairCount) {
+        endBucket();
+        writer.write(next, counted, pairCount);
+    }
+
     /** Null if there was nothing to count. */
     byte @Nullable [] finish() {
         endBucket();

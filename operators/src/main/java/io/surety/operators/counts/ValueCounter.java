@@ -27,6 +27,7 @@ final class ValueCounter {
     /** A value for each time that its counter was full. */
     private final IntArrayList carries = new IntArrayList();
 
+    private final Planes planes = new Planes();
     private long[] marks = LongArrays.EMPTY_ARRAY;
     private long[] others = LongArrays.EMPTY_ARRAY;
     private long[] spare = LongArrays.EMPTY_ARRAY;
@@ -90,7 +91,16 @@ final class ValueCounter {
         for (int bucket = Buckets.of(0); bucket < Buckets.of(limit); bucket++) {
             int lowest = (int) Buckets.lowest(bucket);
             int width = 1 << Buckets.widthBits(bucket);
-            drainCounters(lowest, width, pairs);
+            marks = LongArrays.grow(marks, Math.ceilDiv(width, Long.SIZE), 0);
+            int size = Kernels.best().markAny(counters, lowest, width, (byte) -1, marks);
+            boolean carried = carry < carries.size() && carries.getInt(carry) < lowest + width;
+            // Nearly always, some value has occurred twice.
+            if (!carried && Planes.suit(bucket, size, 2)) {
+                planes.set(Buckets.widthBits(bucket), counters, lowest);
+                counts.addBucket(bucket, planes, size);
+                continue;
+            }
+            listMarked(lowest, size, pairs);
             if (lowest == 0 && zeros > 0) {
                 pairs.counts[0] = zeros + (pairs.size == 0 ? 0 : pairs.counts[0]);
                 pairs.size = 1;
@@ -102,10 +112,8 @@ final class ValueCounter {
         }
     }
 
-    private void drainCounters(int lowest, int width, Pairs into) {
+    private void listMarked(int lowest, int size, Pairs into) {
         byte[] small = counters;
-        marks = LongArrays.grow(marks, Math.ceilDiv(width, Long.SIZE), 0);
-        int size = Kernels.best().markNonZero(small, lowest, width, marks);
         into.reserve(size);
         long[] offsets = into.offsets;
         long[] counts = into.counts;
