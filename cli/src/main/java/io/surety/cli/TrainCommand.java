@@ -12,6 +12,7 @@ import io.surety.cli.local.ProcessCluster;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import io.surety.client.Results;
+import io.surety.kernels.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,8 @@ final class TrainCommand implements Callable<Integer> {
         ProcessCluster cluster = new ProcessCluster(directory, layout, false, System.err::println);
         try (cluster) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-            cluster.start(Redundancy.ONE, List.of("-XX:AOTCacheOutput=" + draft));
+            // A cache cannot hold classes of a module that was loaded late. A node starts on the plain loops anyway.
+            cluster.start(Redundancy.ONE, List.of("-XX:AOTCacheOutput=" + draft, "-D" + WarmUp.PLAIN + "=true"));
             work(cluster.urls());
             cluster.stopFirstNode();
         }

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
  * shows as allocation. See journal/vector-kernels.md.
  */
 public final class WarmUp {
+    /** A system property that keeps a node to the plain loops. */
+    public static final String PLAIN = "surety.plainKernels";
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     private static final String MODULE = "jdk.incubator.vector";
@@ -26,7 +29,9 @@ public final class WarmUp {
     private WarmUp() {}
 
     public static void inBackground() {
-        Thread.ofPlatform().daemon().name("kernels").start(WarmUp::run);
+        if (!Boolean.getBoolean(PLAIN)) {
+            Thread.ofPlatform().daemon().name("kernels").start(WarmUp::run);
+        }
     }
 
     static void run() {
@@ -42,7 +47,7 @@ public final class WarmUp {
         }
         if (cold.isEmpty()) {
             Kernels.use(vectors);
-            LOG.debug("using vector instructions");
+            LOG.info("using vector instructions");
         } else {
             LOG.info(
                     "using no vector instructions, which costs some CPU: the JVM did not compile {}",

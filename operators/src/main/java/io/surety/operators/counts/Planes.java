@@ -175,7 +175,7 @@ final class Planes {
             for (int word = 0; word < words; word++) {
                 wordSum += (long) word * Long.bitCount(bits[plane * words + word]);
             }
-            sum += wordSum * Long.SIZE << plane;
+            sum += (wordSum * Long.SIZE) << plane;
         }
         for (int bit = 0; bit < PLACES_WITH_BIT.length; bit++) {
             sum += countIn(0, words, PLACES_WITH_BIT[bit]) << bit;
