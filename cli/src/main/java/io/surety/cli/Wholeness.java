@@ -67,6 +67,9 @@ final class Wholeness {
                 .filter(node -> node.url().isEmpty() && !node.state().equals("removed"))
                 .forEach(node -> problems.add(status.node().id() + " has yet to learn where " + node.id() + " is"));
         problems.addAll(status.missingReplicas());
+        if (status.survive() > 0 && status.canLose() == 0) {
+            problems.add("some replicas are still catching up");
+        }
         return problems;
     }
 }

@@ -12,6 +12,7 @@ import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.NodeLoad;
+import io.surety.dataflow.load.Weight;
 import io.surety.mesh.Identity;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,48 @@ class RebuildPlanTest {
                 });
     }
 
+    @Test
+    void aReplicaKeepsItsRoleUntilItsSuccessorIsWarm() {
+        Draft draft = draftWithFourComputing();
+        List<String> four = computing(draft);
+
+        survey(draft, Set.of(), node -> new NodeLoad.Replica(Weight.NONE, !node.equals(four.get(2)), List.of()));
+        assertThat(computing(draft)).isEqualTo(four);
+
+        survey(draft, Set.of(), _ -> new NodeLoad.Replica(Weight.NONE, true, List.of()));
+        assertThat(computing(draft)).isEqualTo(four.subList(0, 3));
+    }
+
+    @Test
+    void aSuccessorWithNoHeapForTheOperatorsGoesBackToStoring() {
+        Draft draft = draftWithFourComputing();
+        String successor = computing(draft).get(2);
+
+        survey(draft, Set.of(), node -> new NodeLoad.Replica(Weight.NONE, true, node.equals(successor), List.of()));
+
+        assertThat(computing(draft)).hasSize(3).doesNotContain(successor);
+    }
+
+    private static Draft draftWithFourComputing() {
+        Draft draft = draftOf("abcdefghijkl", 1);
+        Part.placeAll(
+                draft,
+                part -> part.kind() == Part.Kind.PARTITION
+                        ? part.placement().withRole(part.placement().storing().getFirst(), true)
+                        : part.placement());
+        return draft;
+    }
+
+    private static List<String> computing(Draft draft) {
+        return draft.map()
+                .streams()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .placement()
+                .computing();
+    }
+
     /** Has a node in each letter's zone. */
     private static Draft draftOf(String zones, int partitions) {
         List<NodeAddress> nodes = IntStream.range(0, zones.length())
@@ -75,12 +119,20 @@ class RebuildPlanTest {
     }
 
     private static void survey(Draft draft, Set<String> lost) {
+        survey(draft, lost, _ -> new NodeLoad.Replica(Weight.NONE, true, List.of()));
+    }
+
+    private static void survey(Draft draft, Set<String> lost, Function<String, NodeLoad.Replica> replicaOn) {
         SortedMap<String, NodeLoad> nodes = new TreeMap<>();
         draft.map()
                 .nodes()
                 .forEach(node -> nodes.put(
                         node.id(),
                         new NodeLoad(0, 2, 0, 1 << 30, DiskWatch.State.WELL, new TreeMap<>(), new TreeMap<>())));
+        Part.allOf(draft.map())
+                .forEach(part -> part.placement()
+                        .replicas()
+                        .forEach(node -> nodes.get(node).replicas().put(part.name(), replicaOn.apply(node))));
         nodes.keySet().removeAll(lost);
         new Steward().plan(draft, new Loads(nodes, Map.of(), lost), new Shortfall(List.of(), List.of(), List.of()), 0);
     }

@@ -61,6 +61,24 @@ class StoringReplicasTest {
     }
 
     @Test
+    void aNodeServesWhileItsPromotedReplicasLoad() {
+        LiveCluster live = start(3, TWO_OF_THREE);
+        live.cluster.machine(1).kill();
+        live.run(28);
+        List.of(0, 2).forEach(node -> live.cluster.machine(node).setTaskCostUs(120_000));
+        live.runUntil("others are to compute", 10, () -> !live.actions("had ").isEmpty());
+
+        for (int look = 0; look < 60; look++) {
+            live.simulation.runFor(50);
+            assertThat(live.status().reasons()).isEmpty();
+        }
+
+        List.of(0, 2).forEach(node -> live.cluster.machine(node).setTaskCostUs(0));
+        live.runUntil("they have loaded", 60, () -> computedBy(live, "n2") == 0);
+        assertThat(live.checkedLabels("t")).allMatch(label -> label.startsWith("exact"));
+    }
+
+    @Test
     void theNumberThatComputeChangesWhileTheClusterRuns() {
         LiveCluster live = start(3, Redundancy.ONE);
         List<Long> bytes = new ArrayList<>(List.of(operatorBytes(live)));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -72,15 +73,20 @@ public final class ReplicaHealth {
                 new TreeMap<>(),
                 usage.taskCores());
         List<CompletableFuture<Boolean>> noted = new ArrayList<>();
-        hosted.forEach((name, host) -> noted.add(Async.map(
-                main,
-                // A shortage is cured by moving data off a node, and not by moving it to one that is short too.
-                ask(
-                        main,
-                        name,
-                        host.loop(),
-                        inTransit.contains(name) ? () -> troublesOf(host, _ -> {}) : host::waitingFor),
-                reasons -> note(load, name, host.weight(), reasons, host.voters()))));
+        hosted.forEach((name, host) -> {
+            boolean moving = inTransit.contains(name);
+            AtomicBoolean shortOfHeap = new AtomicBoolean();
+            noted.add(Async.map(
+                    main,
+                    ask(main, name, host.loop(), () -> {
+                        shortOfHeap.set(!host.shortages().isEmpty());
+                        return unreadinessOf(host, moving);
+                    }),
+                    reasons -> note(
+                            load,
+                            name,
+                            new NodeLoad.Replica(host.weight(), reasons.isEmpty(), shortOfHeap.get(), host.voters()))));
+        });
         if (control != null) {
             noted.add(Async.map(
                     main,
@@ -88,11 +94,18 @@ public final class ReplicaHealth {
                     reasons -> note(
                             load,
                             Part.CONTROL,
-                            Weight.NONE,
-                            reasons,
-                            control.group().status().members())));
+                            new NodeLoad.Replica(
+                                    Weight.NONE,
+                                    reasons.isEmpty(),
+                                    control.group().status().members()))));
         }
         return Async.all(main, noted).thenApply(_ -> load);
+    }
+
+    /** A shortage is cured by moving data off a node, and not by moving it to one that is short too. */
+    private static List<String> unreadinessOf(Hosted host, boolean moving) {
+        List<String> reasons = moving ? troublesOf(host, _ -> {}) : host.waitingFor();
+        return host.isWarming() ? List.of("its operators to load") : reasons;
     }
 
     private static List<String> troublesOf(Hosted host, Consumer<String> onShortage) {
@@ -101,8 +114,8 @@ public final class ReplicaHealth {
         return Stream.concat(host.waitingFor().stream(), shortages.stream()).toList();
     }
 
-    private static boolean note(NodeLoad load, String part, Weight weight, List<String> reasons, List<String> voters) {
-        load.replicas().put(part, new NodeLoad.Replica(weight, reasons.isEmpty(), voters));
+    private static boolean note(NodeLoad load, String part, NodeLoad.Replica replica) {
+        load.replicas().put(part, replica);
         return true;
     }
 

@@ -314,6 +314,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     @Override
+    public boolean isWarming() {
+        return operators.parts().anyMatch(FeedPart::isWarming);
+    }
+
+    @Override
     public List<String> shortages() {
         return operators
                 .parts()

@@ -31,6 +31,11 @@ public interface Hosted {
         return List.of();
     }
 
+    /** Whether it is loading operators that nothing relies on yet. */
+    default boolean isWarming() {
+        return false;
+    }
+
     /** Safe on any loop. */
     default Weight weight() {
         return Weight.NONE;

@@ -224,6 +224,7 @@ final class Balancer {
                     .ifPresent(to -> {
                         free.remove(to);
                         barredUntilMs.put(part.name() + " computed on " + from, nowMs + NO_RETURN_MS);
+                        barredUntilMs.put(part.name() + " computed on " + to, nowMs + NO_RETURN_MS);
                         Roles.handOver(layout, part, from, to, from + " computed more of the load");
                     });
         }

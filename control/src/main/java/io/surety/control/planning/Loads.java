@@ -66,6 +66,12 @@ public record Loads(
         return load == null ? null : load.replicas().get(part.name());
     }
 
+    /** Whether a replica has operators that are stopped for want of heap. */
+    boolean shortOfHeap(Part part, String node) {
+        NodeLoad.Replica replica = replica(part, node);
+        return replica != null && replica.shortOfHeap();
+    }
+
     boolean answered(String node) {
         return nodes.containsKey(node);
     }

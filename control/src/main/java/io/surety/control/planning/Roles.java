@@ -2,11 +2,11 @@ package io.surety.control.planning;
 
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Placement;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
-/** Keeps the right number of each part's replicas computing. One that works stops only once its successor is warm. */
+/** Keeps the right number of each part's replicas computing. Even one that is down keeps its role until its successor is warm. */
 final class Roles {
     private Roles() {}
 
@@ -14,12 +14,12 @@ final class Roles {
         int wanted = layout.redundancy().computing();
         for (Part part : layout.parts().stream().filter(Part::hasRoles).toList()) {
             List<String> computing = part.placement().computing();
-            Optional<String> away =
-                    computing.stream().filter(layout.loads().away()::contains).findFirst();
-            if (computing.size() > wanted) {
-                demote(layout, part, away.orElse(computing.getLast()));
-            } else if (away.isPresent() || computing.size() < wanted) {
+            List<String> away =
+                    computing.stream().filter(layout.loads().away()::contains).toList();
+            if (computing.size() - away.size() < wanted) {
                 promote(layout, part, away);
+            } else if (computing.size() > wanted) {
+                demote(layout, part);
             }
         }
     }
@@ -34,27 +34,29 @@ final class Roles {
                 cause);
     }
 
-    private static void promote(Layout layout, Part part, Optional<String> away) {
+    private static void promote(Layout layout, Part part, List<String> away) {
         Placement placement = part.placement();
         placement.replicas().stream()
                 .filter(node -> !placement.computes(node) && layout.loads().answered(node))
                 .filter(node -> !part.started() || layout.loads().ready(part, List.of(node)))
                 .min(Comparator.comparing(layout::draining).thenComparingDouble(layout::computed))
                 .ifPresent(heir -> {
-                    Placement more = placement.withRole(heir, true);
-                    place(
-                            layout,
-                            part,
-                            away.map(node -> more.withRole(node, false)).orElse(more),
-                            heir,
-                            away.map(node -> node + " is down").orElse("too few replicas did"));
+                    if (away.isEmpty()) {
+                        place(layout, part, placement.withRole(heir, true), heir, "too few replicas did");
+                    } else {
+                        handOver(layout, part, away.getFirst(), heir, away.getFirst() + " is down");
+                    }
                 });
     }
 
-    private static void demote(Layout layout, Part part, String node) {
+    /** A successor that finds no heap for the operators goes back to storing, and the one that it was to relieve stays. */
+    private static void demote(Layout layout, Part part) {
+        String node = Collections.max(
+                part.placement().computing().reversed(),
+                Comparator.<String, Boolean>comparing(layout.loads().away()::contains)
+                        .thenComparing(replica -> layout.loads().shortOfHeap(part, replica)));
         Placement fewer = part.placement().withRole(node, false);
         if (!part.started()
-                || layout.loads().away().contains(node)
                 || layout.loads().readyAmong(part, fewer.computing())
                         >= layout.redundancy().computing()) {
             layout.place(

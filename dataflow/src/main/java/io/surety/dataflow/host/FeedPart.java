@@ -114,9 +114,22 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         }
         // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
         boolean held = position() >= partition.closedThrough() && partition.isCurrent();
+        // One that has been copying begins at the newest slide, with nothing loaded.
+        boolean loading = restoring && host.isBusy();
         caughtUp |= finished()
-                || host.edges().filter(edges -> held || edges.endAt(position())).isPresent();
+                || (!loading
+                        && host.edges()
+                                .filter(edges -> held || edges.endAt(position()))
+                                .isPresent());
+        if (isWarming()) {
+            return null;
+        }
         return caughtUp ? feed.waitingFor() : "loading the window of " + name + " at " + feed.id();
+    }
+
+    /** Whether it has stopped copying, and could not yet stand in for its peers. Its node serves meanwhile. */
+    public boolean isWarming() {
+        return restoring && !caughtUp && !copier.copying() && !host.isStopped() && !duty.pending();
     }
 
     public void delete() {
@@ -154,7 +167,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         return Math.min(position(), duty.through());
     }
 
-    /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
+    /** No result waits for a child that is being prepared, a replica in transit, or one that had only been copying. */
     @Override
     public boolean isSpare() {
         return duty.pending() || ((restoring || duty.inTransit()) && !caughtUp);

@@ -32,6 +32,7 @@ public final class OperatorHost<O extends Operator> {
     private @Nullable Run<O> run;
     private long position;
     private boolean ignoresCheckpoint;
+    private boolean busy;
     private boolean deleted;
 
     private record Run<O>(O operator, Edges edges) {}
@@ -48,7 +49,12 @@ public final class OperatorHost<O extends Operator> {
         this.job = job;
         this.site = site;
         this.position = job.first();
-        this.turn = new Nudge(turns, this::takeTurn);
+        this.turn = new Nudge(
+                task -> {
+                    busy = true;
+                    turns.execute(task);
+                },
+                this::takeTurn);
         this.guard = node.guards().guard(job.ownerId(), job.work());
         this.heap = node.heap().join(claim, loop, this::heapChanged);
     }
@@ -147,11 +153,17 @@ public final class OperatorHost<O extends Operator> {
         }
     }
 
+    /** Whether it waits for a turn. */
+    boolean isBusy() {
+        return busy;
+    }
+
     Optional<Edges> edges() {
         return Optional.ofNullable(run).map(Run::edges);
     }
 
     private void takeTurn() {
+        busy = false;
         boolean more = !deleted && !heap.isStopped() && guard.step(this::step);
         dropIfStopped();
         if (more) {

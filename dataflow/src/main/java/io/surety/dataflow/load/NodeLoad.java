@@ -27,10 +27,13 @@ public record NodeLoad(
                         .putVarint(replica.weight.historySeconds())
                         .putVarint(replica.weight.heapBytes())
                         .putVarint(replica.weight.keyBytes());
-                Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
+                Codec.STRING
+                        .list()
+                        .write(out.putBoolean(replica.ready).putBoolean(replica.shortOfHeap), replica.voters);
             },
             in -> new Replica(
                     new Weight(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
+                    in.getBoolean(),
                     in.getBoolean(),
                     Codec.STRING.list().read(in))));
     private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);
@@ -55,7 +58,12 @@ public record NodeLoad(
      * One replica.
      *
      * @param ready whether it is a full, current copy: it votes, holds its feeds whole and has its operators loaded
+     * @param shortOfHeap whether some of its operators are stopped for that reason
      * @param voters its group's committed members; none where there is no group
      */
-    public record Replica(Weight weight, boolean ready, List<String> voters) {}
+    public record Replica(Weight weight, boolean ready, boolean shortOfHeap, List<String> voters) {
+        public Replica(Weight weight, boolean ready, List<String> voters) {
+            this(weight, ready, false, voters);
+        }
+    }
 }
