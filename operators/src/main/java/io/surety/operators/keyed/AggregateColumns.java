@@ -105,6 +105,10 @@ final class AggregateColumns {
         return window.failuresOf(everyReading).ofAny();
     }
 
+    boolean someBoundFails() {
+        return comparisons.stream().anyMatch(comparison -> comparison.ofBound != null);
+    }
+
     boolean overflows(int group) {
         for (int i = 0; i < finished.size(); i++) {
             if (finished.get(i).overflows(group)) {
@@ -169,8 +173,8 @@ final class AggregateColumns {
                 yield new Column(extremes::isEmpty, extremes::extreme);
             }
             case QUANTILE -> {
-                OrderedCounts counts =
-                        orderedCounts.computeIfAbsent(measure, _ -> register(measure, new OrderedCounts()));
+                OrderedCounts counts = orderedCounts.computeIfAbsent(
+                        measure, _ -> register(measure, new OrderedCounts()));
                 yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
             }
             case QUANTILE_EXCEEDS -> comparisonOf(aggregate);

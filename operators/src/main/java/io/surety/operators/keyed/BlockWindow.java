@@ -40,6 +40,17 @@ final class BlockWindow {
     /** Fetching any part of a block costs about as much as counting this many readings. */
     private static final int WORK_PER_READ = 1500;
 
+    private static final class Takers {
+        final List<Accumulator> accumulators = new ArrayList<>();
+
+        /** Those who tap one measure share an index, so one will do. */
+        @Nullable
+        Tap tap;
+
+        @Nullable
+        Feeding feeding;
+    }
+
     private final WindowAggregation plan;
     private final BlockSource blocks;
     private final long origin;
@@ -47,10 +58,7 @@ final class BlockWindow {
     private final Measuring measuring;
     private final GroupSet touched;
     private final LongConsumer beforeGrowth;
-    private final Map<Measure, List<Accumulator>> accumulatorsByMeasure = new LinkedHashMap<>();
-    // Those who tap one measure share an index, so one will do.
-    private final Map<Measure, Tap> taps = new LinkedHashMap<>();
-    private final Map<Measure, Feeding> feedings = new LinkedHashMap<>();
+    private final Map<Measure, Takers> takersByMeasure = new LinkedHashMap<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
     private final Map<Measure, GroupFailures> failuresByMeasure = new LinkedHashMap<>();
     private final List<GroupFailures> failuresByValueGroup;
@@ -87,9 +95,13 @@ final class BlockWindow {
     }
 
     void register(Measure measure, Accumulator accumulator) {
-        accumulatorsByMeasure.computeIfAbsent(measure, _ -> new ArrayList<>()).add(accumulator);
+        takersOf(measure).accumulators.add(accumulator);
         accumulators.add(accumulator);
         var _ = failuresOf(measure);
+    }
+
+    private Takers takersOf(Measure measure) {
+        return takersByMeasure.computeIfAbsent(measure, _ -> new Takers());
     }
 
     /** The readings in the window whose measure failed, or whose {@code where} did. */
@@ -224,7 +236,7 @@ final class BlockWindow {
 
         @Override
         public void tap(Tap tap) {
-            taps.putIfAbsent(measure, tap);
+            takersOf(measure).tap = tap;
         }
 
         @Override
@@ -304,12 +316,15 @@ final class BlockWindow {
 
     private Bookmark apply(long slide, Bookmark from, int delta, Slice slice) {
         touched.expect(readingsOfLastSlide);
-        feedings.clear();
-        if (delta > 0) {
-            taps.forEach((measure, tap) -> feedings.put(measure, tap.begin(slide, from, slice)));
+        for (Takers takers : takersByMeasure.values()) {
+            takers.feeding = delta > 0 && takers.tap != null ? takers.tap.begin(slide, from, slice) : null;
         }
         Bookmark next = readStretch(slide, from, slice, tile -> apply(slide, tile, delta, slice));
-        feedings.values().forEach(feeding -> feeding.finish(next));
+        for (Takers takers : takersByMeasure.values()) {
+            if (takers.feeding != null) {
+                takers.feeding.finish(next);
+            }
+        }
         if (!next.isPartway()) {
             readingsOfLastSlide = readingsOfSlide;
             readingsOfSlide = 0;
@@ -325,17 +340,17 @@ final class BlockWindow {
         if (touched.size() < groupCapacity) {
             touched.addAll(Measuring.orKeys(groups, tile), tile.size());
         }
-        for (Map.Entry<Measure, List<Accumulator>> entry : accumulatorsByMeasure.entrySet()) {
+        for (Map.Entry<Measure, Takers> entry : takersByMeasure.entrySet()) {
             Vector values = measuring.evaluate(entry.getKey(), tile, slice);
             if (!values.allValues()) {
                 countFailures(values, Measuring.orKeys(groups, tile), delta, failuresOf(entry.getKey()));
             }
             GroupedValues readings = measuring.select(tile, groups, values);
-            Feeding feeding = feedings.isEmpty() ? null : feedings.get(entry.getKey());
+            Feeding feeding = entry.getValue().feeding;
             if (feeding != null) {
                 feeding.accept(groups == null ? readings : measuring.select(tile, null, values));
             }
-            for (Accumulator accumulator : entry.getValue()) {
+            for (Accumulator accumulator : entry.getValue().accumulators) {
                 if (delta > 0) {
                     long suddenBytes = accumulator.suddenBytes(readings);
                     if (suddenBytes > 0) {

@@ -48,7 +48,7 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
         boolean numbered =
                 !window.valueGroups().isEmpty() || keys < schema.keyColumns().size();
         long quantiles = measures(window, WindowAggregate.Kind.QUANTILE);
-        long bytes = slotBytes(width, text)
+        long bytes = (long) Long.BYTES * window.aggregates().size()
                 + (numbered ? slotBytes(keys, text) + 2 * INDEX_BYTES : 0)
                 + quantiles * QUANTILE_LOG_BYTES;
         for (WindowAggregate aggregate : window.aggregates()) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,8 +88,9 @@ public final class KeyedOperators {
         this.sliceReadings = sliceReadings;
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
         failsAtOnce = plan.failsAtOnceAt(plan.resultThrough(position));
-        windows = keyed.windows().stream()
-                .map(window -> new WindowRows(window, plan, blocks, origin, indexes, this::requireRoom, failsAtOnce))
+        windows = IntStream.range(0, keyed.windows().size())
+                .mapToObj(
+                        window -> new WindowRows(window, plan, blocks, origin, indexes, this::requireRoom, failsAtOnce))
                 .toList();
         rows = new PartitionRows(plan, failsAtOnce);
         if (position >= this.firstResult) {
@@ -137,7 +139,7 @@ public final class KeyedOperators {
         if (!slideTo(nextResult(), slice)) {
             return true;
         }
-        boolean more = false;
+        boolean more = !rows.sortKeys(slice);
         for (WindowRows window : windows) {
             more |= window.prepareThresholds(slice);
         }
@@ -273,29 +275,39 @@ public final class KeyedOperators {
             }
         }
         IntFunction<@Nullable String> windowFailure = window -> failure == null ? failureOf(window) : failure;
-        boolean wanted = result.windowEnd > position;
-        boolean base = wanted && baseOf(plan, firstResult, result.windowEnd) == result.windowEnd;
-        if (base && changesAtBase.through() != result.windowEnd) {
-            byte[] changes = rows.take(windowFailure);
-            changesAtBase = new Span(
-                    position,
-                    result.windowEnd,
-                    changes == null ? List.of() : List.of(new Span.Item(result.windowEnd, changes)));
-            // Paid in advance, so that a large base waits for the next call.
-            slice.spend(WORK_PER_BASE_ROW * rows.rowCount());
-            if (slice.isOver()) {
-                return;
-            }
+        if (result.windowEnd <= position) {
+            rows.skip(windowFailure);
+        } else if (!addItem(result.windowEnd, windowFailure, slice, items)) {
+            return;
         }
-        byte[] item = base ? rows.base() : rows.take(windowFailure);
-        if (wanted && item != null) {
-            items.add(new Span.Item(result.windowEnd, item));
-        }
-        slice.spend(WORK_PER_RESULT + (item == null ? 0 : 16L * item.length));
         position = Math.max(position, result.windowEnd);
         failing = failure != null || windows.stream().anyMatch(window -> window.failure() != null);
         windowsPublished = 0;
         target = null;
+    }
+
+    private boolean addItem(long slide, IntFunction<@Nullable String> failures, Slice slice, List<Span.Item> items) {
+        boolean base = baseOf(plan, firstResult, slide) == slide;
+        if (changesAtBase.through() != slide) {
+            if (!rows.sortKeys(slice)) {
+                return false;
+            }
+            byte[] changes = rows.take(failures);
+            List<Span.Item> taken = changes == null ? List.of() : List.of(new Span.Item(slide, changes));
+            slice.spend(WORK_PER_RESULT + (changes == null ? 0 : 16L * changes.length));
+            if (!base) {
+                items.addAll(taken);
+                return true;
+            }
+            changesAtBase = new Span(position, slide, taken);
+            // A large base waits for the next call, so that readers have these first.
+            slice.spend(WORK_PER_BASE_ROW * rows.rowCount());
+        }
+        if (!rows.needsBase()) {
+            return true;
+        }
+        byte[] whole = slice.isOver() ? null : rows.base(slice);
+        return whole != null && items.add(new Span.Item(slide, whole));
     }
 
     private boolean slideTo(long windowEnd, Slice slice) {

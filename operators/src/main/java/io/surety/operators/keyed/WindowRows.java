@@ -4,6 +4,7 @@ import io.surety.operators.Slice;
 import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.AggregateColumns.Column;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
@@ -12,7 +13,7 @@ import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.GroupFailures;
 import io.surety.operators.stage.Row;
-import io.surety.operators.stage.RowSlots;
+import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.HeapSize;
@@ -20,6 +21,7 @@ import io.surety.storage.block.BlockSource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class WindowRows {
     private static final int WORK_PER_LOOK = 8;
     private static final int WORK_PER_CHANGE = 100;
+    private static final int GROUPS_AT_ONCE = 256;
     private static final int NOT_PUBLISHING = -1;
 
-    private final int keyCount;
     private final Grouping grouping;
     private final BlockWindow window;
     private final AggregateColumns aggregates;
@@ -42,13 +44,15 @@ final class WindowRows {
     /** Of the value groups, and then of the aggregates. */
     private final @Nullable Failed[] failures;
 
-    private final RowSlots rows = new RowSlots();
+    private final LastRows rows;
+    private final @Nullable EarlyFilter filter;
     private boolean failsAtOnce;
+    private boolean someReadingOrBoundFails;
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
     WindowRows(
-            WindowAggregation plan,
+            int index,
             QueryPlan query,
             BlockSource blocks,
             long origin,
@@ -56,10 +60,13 @@ final class WindowRows {
             LongConsumer beforeGrowth,
             boolean failsAtOnce) {
         this.failsAtOnce = failsAtOnce;
-        keyCount = plan.keyPositions().size() + plan.valueGroups().size();
+        KeyedPlan keyed = Objects.requireNonNull(query.keyed());
+        WindowAggregation plan = keyed.windows().get(index);
         grouping = Grouping.of(plan, blocks);
         window = new BlockWindow(plan, blocks, origin, grouping, touched, beforeGrowth);
         aggregates = new AggregateColumns(plan, query, window, touched, indexes);
+        rows = new LastRows(plan, grouping);
+        filter = EarlyFilter.of(keyed, index, aggregates);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
         failures = new Failed[plan.valueGroups().size() + nulls.length];
@@ -97,9 +104,7 @@ final class WindowRows {
     /** From the next result on, a failure stays in its group's row. That result's changes add every row afresh. */
     void keepFailuresInRows() {
         failsAtOnce = false;
-        for (int group = 0; group < window.groupCapacity(); group++) {
-            rows.clear(group);
-        }
+        rows.clear();
         rowCount = 0;
         overflowing.clear();
         changed.addEverything();
@@ -129,7 +134,14 @@ final class WindowRows {
         }
         Changes changes = new Changes();
         while (nextChanged < changed.size() && !slice.isOver()) {
-            refresh(changed.get(nextChanged++), changes, slice);
+            int count = Math.min(GROUPS_AT_ONCE, changed.size() - nextChanged);
+            Vector passes = filter == null ? null : filter.evaluate(changed, nextChanged, count);
+            for (int i = 0; i < count && !slice.isOver(); i++) {
+                boolean dropped = passes != null && !passes.isTrue(i) && passes.failure(i) == null;
+                int size = changes.size();
+                refresh(changed.get(nextChanged++), dropped, changes);
+                slice.spend(WORK_PER_LOOK + (long) WORK_PER_CHANGE * (changes.size() - size));
+            }
         }
         sink.accept(changes);
         if (nextChanged < changed.size()) {
@@ -155,58 +167,50 @@ final class WindowRows {
             }
         }
         changed.grow(window.groupCapacity());
+        rows.grow(window.groupCapacity());
         aggregates.findChanged(changed);
+        someReadingOrBoundFails = window.failure() != null || aggregates.someBoundFails();
+        if (filter != null && filter.bind(scalars)) {
+            changed.addEverything();
+        }
         return true;
     }
 
-    private void refresh(int group, Changes changes, Slice slice) {
-        Row before = rows.get(group);
-        Row after = aggregates.hasRow(group) ? rowOf(group, before) : null;
+    private void refresh(int group, boolean dropped, Changes changes) {
         if (failsAtOnce && aggregates.overflows(group)) {
             overflowing.add(group);
         } else if (!overflowing.isEmpty()) {
             overflowing.remove(group);
         }
-        int size = changes.size();
-        changes.replace(before, after);
-        if (after == null) {
-            rows.clear(group);
-        } else if (changes.size() > size) {
-            rows.set(group, after);
+        boolean hasRow = aggregates.hasRow(group);
+        boolean fails = hasRow && !failsAtOnce && findFailures(group);
+        boolean wanted = hasRow && (fails || !dropped);
+        if (wanted) {
+            readAggregates(group);
         }
-        rowCount += (after == null ? 0 : 1) - (before == null ? 0 : 1);
-        slice.spend(WORK_PER_LOOK + (long) WORK_PER_CHANGE * (changes.size() - size));
+        if (wanted ? fails || !rows.has(group, values, nulls) : rows.has(group)) {
+            Row before = rows.get(group);
+            rows.clear(group);
+            changes.replace(before, wanted ? newRow(group, fails) : null);
+            rowCount += (wanted ? 1 : 0) - (before == null ? 0 : 1);
+        }
     }
 
-    /** A group's row, which is the one from before if it has not changed. */
-    private Row rowOf(int group, @Nullable Row before) {
+    private void readAggregates(int group) {
         List<Column> columns = aggregates.columns();
-        boolean fails = !failsAtOnce && findFailures(group);
-        boolean sound = before != null && !fails && !before.hasFailure();
-        boolean same = sound;
         for (int i = 0; i < columns.size(); i++) {
             nulls[i] = columns.get(i).isNull().test(group);
             values[i] = nulls[i] ? 0 : columns.get(i).value().applyAsLong(group);
-            same &= before != null
-                    && before.isNull(keyCount + i) == nulls[i]
-                    && before.number(keyCount + i) == values[i];
         }
-        if (before != null && same) {
-            return before;
-        }
-        int width = keyCount + columns.size();
-        Row row = before != null && sound ? before.prefix(keyCount, width) : grouping.newRow(group, width);
-        for (int i = 0; i < columns.size(); i++) {
-            if (nulls[i]) {
-                row.setNull(keyCount + i);
-            } else {
-                row.set(keyCount + i, values[i]);
-            }
-        }
+    }
+
+    private Row newRow(int group, boolean fails) {
+        Row row = rows.set(group, values, nulls);
         for (int i = 0; fails && i < failures.length; i++) {
             Failed failure = failures[i];
             if (failure != null) {
-                row.setFailed(width - failures.length + i, failure.failure(), failure.sum());
+                rows.setFailed(
+                        group, row.setFailed(row.width() - failures.length + i, failure.failure(), failure.sum()));
             }
         }
         return row;
@@ -214,6 +218,9 @@ final class WindowRows {
 
     /** Fills {@link #failures} for a group, and says whether it has any. */
     private boolean findFailures(int group) {
+        if (!someReadingOrBoundFails && !aggregates.overflows(group)) {
+            return false;
+        }
         List<GroupFailures> ofValues = window.failuresOfValueGroups();
         boolean any = false;
         for (int i = 0; i < failures.length; i++) {

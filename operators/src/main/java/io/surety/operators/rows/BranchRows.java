@@ -9,6 +9,7 @@ import io.surety.operators.stage.Pipeline;
 import io.surety.operators.stage.Row;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ final class BranchRows {
     }
 
     List<Row> rows() {
-        return open ? table.rows() : List.of();
+        return open ? new ArrayList<>(table.rows()) : List.of();
     }
 
     /** The visible rows that start with some columns, as of the last {@link #takeChanges}. */
@@ -104,6 +105,8 @@ final class BranchRows {
         takenSize = open ? table.size() : 0;
         List<Row> hiddenKeys = wasOpen && !open ? table.takenKeys() : List.of();
         RowChanges.Delta changes = table.takeChanges();
-        return wasOpen && open ? changes : new RowChanges.Delta(rows(), hiddenKeys);
+        return wasOpen && open
+                ? new RowChanges.Delta(new ArrayList<>(changes.upserted()), changes.removedKeys())
+                : new RowChanges.Delta(rows(), hiddenKeys);
     }
 }

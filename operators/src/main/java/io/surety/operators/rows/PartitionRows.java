@@ -32,6 +32,7 @@ public final class PartitionRows {
     private Pipeline projection;
     private List<String> takenFailures;
     private boolean changed;
+    private @Nullable ItemWriter base;
 
     /**
      * Starts with no rows.
@@ -117,15 +118,12 @@ public final class PartitionRows {
     }
 
     /**
-     * Ends a slide, and returns its item, or null if a reader needs none. After loading the rows that a reader already
-     * has, call it once and drop the item.
+     * Ends a slide, and returns its item, or null if a reader needs none.
      *
      * @param windowFailure why each window aggregation fails at this slide, if it does
      */
     public byte @Nullable [] take(IntFunction<@Nullable String> windowFailure) {
-        List<String> failures = IntStream.range(0, tables.size())
-                .mapToObj(feed -> failureOf(feed, windowFailure))
-                .toList();
+        List<String> failures = failuresOf(windowFailure);
         List<RowChanges.Delta> deltas =
                 tables.stream().map(RowTable::takeChanges).toList();
         changed = !failures.equals(takenFailures)
@@ -136,15 +134,39 @@ public final class PartitionRows {
         return changed ? new RowChanges(false, rowCount(), failures, deltas).encode(plan) : null;
     }
 
-    /** In place of the item just taken, one that also serves a reader who has no earlier one. */
-    public byte @Nullable [] base() {
-        if (!changed && rowCount() == 0 && takenFailures.stream().allMatch(String::isEmpty)) {
-            return null;
+    /** Ends a slide whose rows readers already have. */
+    public void skip(IntFunction<@Nullable String> windowFailure) {
+        takenFailures = failuresOf(windowFailure);
+        tables.forEach(RowTable::forgetChanges);
+    }
+
+    /** Does in slices the sorting of new keys that {@link #take} would do at once, and says whether that is done. */
+    public boolean sortKeys(Slice slice) {
+        return tables.stream().allMatch(table -> table.sortKeys(slice));
+    }
+
+    /** Whether the slide just taken has anything to tell a reader, with or without earlier items. */
+    public boolean needsBase() {
+        return changed || rowCount() > 0 || !takenFailures.stream().allMatch(String::isEmpty);
+    }
+
+    /** Works towards an item with every row, in place of the one just taken. Null until it is done, and nothing else may be called. */
+    public byte @Nullable [] base(Slice slice) {
+        if (base == null) {
+            List<RowChanges.Delta> whole = tables.stream()
+                    .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+                    .toList();
+            base = new ItemWriter(plan, new RowChanges(true, rowCount(), takenFailures, whole));
         }
-        List<RowChanges.Delta> whole = tables.stream()
-                .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+        byte[] item = base.write(slice);
+        base = item == null ? base : null;
+        return item;
+    }
+
+    private List<String> failuresOf(IntFunction<@Nullable String> windowFailure) {
+        return IntStream.range(0, tables.size())
+                .mapToObj(feed -> failureOf(feed, windowFailure))
                 .toList();
-        return new RowChanges(true, rowCount(), takenFailures, whole).encode(plan);
     }
 
     public int rowCount() {
@@ -154,7 +176,7 @@ public final class PartitionRows {
     public long heapBytes() {
         return projection.heapBytes()
                 + pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
-                + tables.stream().mapToLong(RowTable::heapBytes).sum();
+                + tables.stream().mapToLong(RowTable::encodedHeapBytes).sum();
     }
 
     /** A plan whose projection is tried here has one feed. A row with a failed column may fail any projection. */

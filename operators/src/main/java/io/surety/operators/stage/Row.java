@@ -142,11 +142,7 @@ public final class Row implements Comparable<Row> {
         for (int column = 0; column < numbers.length; column++) {
             int order = Boolean.compare(isNull(column), other.isNull(column));
             if (order == 0) {
-                String text = textOrNull(column);
-                String otherText = other.textOrNull(column);
-                order = text == null || otherText == null
-                        ? Boolean.compare(text == null, otherText == null)
-                        : text.compareTo(otherText);
+                order = compareTexts(textOrNull(column), other.textOrNull(column));
                 order = order == 0 ? Long.compare(numbers[column], other.numbers[column]) : order;
             }
             if (order != 0) {
@@ -154,6 +150,10 @@ public final class Row implements Comparable<Row> {
             }
         }
         return 0;
+    }
+
+    static int compareTexts(@Nullable String text, @Nullable String other) {
+        return text == null || other == null ? Boolean.compare(text == null, other == null) : text.compareTo(other);
     }
 
     @Override

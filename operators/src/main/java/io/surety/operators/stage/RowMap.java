@@ -41,6 +41,11 @@ public final class RowMap {
                 + HeapSize.of(free);
     }
 
+    /** The part of that which the rows themselves take. */
+    public long rowsBytes() {
+        return rows.heapBytes();
+    }
+
     public boolean has(int number) {
         return rows.has(number);
     }
@@ -88,6 +93,21 @@ public final class RowMap {
     /** A new row of {@code width} columns that starts with a row's key. */
     public Row key(int number, int width) {
         return rows.prefix(number, keyCount, width);
+    }
+
+    /** As their keys compare. */
+    public int compareKeys(int number, int other) {
+        return rows.compare(number, other, keyCount);
+    }
+
+    /** Keys for which this differs compare as it does. */
+    public long startOfKey(int number) {
+        return keyCount == 0 ? 0 : rows.startOfFirstColumn(number);
+    }
+
+    /** Whether a number's row equals this one. */
+    public boolean holds(int number, Row row) {
+        return rows.startsLike(number, row, row.width());
     }
 
     /** Puts a row in the place of one with the same key. */

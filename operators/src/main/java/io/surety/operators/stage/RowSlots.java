@@ -60,6 +60,45 @@ public final class RowSlots {
         return true;
     }
 
+    /** As the first {@code count} columns of two slots' rows compare. */
+    int compare(int slot, int other, int count) {
+        long[] page = cells[slot / PAGE_SLOTS];
+        long[] otherPage = cells[other / PAGE_SLOTS];
+        int start = startOf(slot);
+        int otherStart = startOf(other);
+        int order = 0;
+        for (int column = 0; column < count && order == 0; column++) {
+            order = Long.compare(page[start + NULLS] >>> column & 1, otherPage[otherStart + NULLS] >>> column & 1);
+            if (order == 0 && textPages > 0) {
+                order = Row.compareTexts(textAt(slot, column), textAt(other, column));
+            }
+            if (order == 0) {
+                order = Long.compare(page[start + COLUMNS + column], otherPage[otherStart + COLUMNS + column]);
+            }
+        }
+        return order;
+    }
+
+    long startOfFirstColumn(int slot) {
+        long[] page = cells[slot / PAGE_SLOTS];
+        String text = textAt(slot, 0);
+        if ((page[startOf(slot) + NULLS] & 1) != 0) {
+            return Long.MAX_VALUE;
+        } else if (text == null) {
+            return page[startOf(slot) + COLUMNS];
+        }
+        long chars = 0;
+        for (int i = 0; i < Long.BYTES / Character.BYTES; i++) {
+            chars = (chars << Character.SIZE) | (i < text.length() ? text.charAt(i) : 0);
+        }
+        return chars + Long.MIN_VALUE;
+    }
+
+    private @Nullable String textAt(int slot, int column) {
+        @Nullable String[] page = texts[slot / PAGE_SLOTS];
+        return page == null ? null : page[startOf(slot) + COLUMNS + column];
+    }
+
     public void set(int slot, Row row) {
         if (cells.length == 0) {
             width = row.width();

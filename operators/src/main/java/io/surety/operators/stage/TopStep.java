@@ -4,21 +4,28 @@ import io.surety.operators.expression.Numbers;
 import io.surety.operators.expression.Scalars;
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Stage;
+import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
-/** Keeps every row in order, since any of them may be next when one of the first leaves. */
+/** Keeps every row, since any of them may be next when one of the first leaves. Only the first few in a hundred are in order. */
 final class TopStep implements Step {
     private static final int TREE_ENTRY_BYTES = 48;
+
+    private static final int FAR_ROWS_PER_ORDERED = 64;
+    private static final int LEAST_ORDERED = 4;
 
     private final Stage.Top top;
     // Each one's rows come before the next one's, so a change moves only rows at their edges.
     private final NavigableSet<Row> skipped = new TreeSet<>(this::compare);
     private final NavigableSet<Row> kept = new TreeSet<>(this::compare);
     private final NavigableSet<Row> rest = new TreeSet<>(this::compare);
+    private final Set<Row> far = new ObjectOpenHashSet<>();
     private long rowBytes;
 
     TopStep(Stage.Top top) {
@@ -35,6 +42,9 @@ final class TopStep implements Step {
         for (int index = 0; index < input.size(); index++) {
             Row row = input.row(index);
             change(bandOf(row), row, input.sign(index), signs);
+            if (rest.size() > 2 * orderedCount()) {
+                far.add(rest.removeLast());
+            }
         }
         fill(skipped, top.offset(), kept, signs);
         fill(kept, top.limit(), rest, signs);
@@ -51,14 +61,39 @@ final class TopStep implements Step {
 
     @Override
     public long heapBytes() {
-        return (skipped.size() + kept.size() + rest.size()) * (TREE_ENTRY_BYTES + rowBytes);
+        return (skipped.size() + kept.size() + rest.size()) * (TREE_ENTRY_BYTES + rowBytes)
+                + far.size() * rowBytes
+                + HeapSize.ofHashTable(far.size(), HeapSize.REFERENCE);
     }
 
-    private NavigableSet<Row> bandOf(Row row) {
-        if (!skipped.isEmpty() && compare(row, skipped.last()) <= 0) {
-            return skipped;
+    private Set<Row> bandOf(Row row) {
+        if (reaches(rest, row) || rest.isEmpty()) {
+            return reaches(skipped, row) ? skipped : reaches(kept, row) ? kept : rest.isEmpty() ? far : rest;
         }
-        return !kept.isEmpty() && compare(row, kept.last()) <= 0 ? kept : rest;
+        return far;
+    }
+
+    private boolean reaches(NavigableSet<Row> band, Row row) {
+        return !band.isEmpty() && compare(row, band.last()) <= 0;
+    }
+
+    private int orderedCount() {
+        return LEAST_ORDERED + far.size() / FAR_ROWS_PER_ORDERED;
+    }
+
+    /** Puts the first of the far rows in order, once the rest have run out. Says whether there were any. */
+    private boolean refill() {
+        long wanted = (long) top.offset() + top.limit() - skipped.size() - kept.size() + orderedCount();
+        for (Row row : far) {
+            if (rest.size() < wanted) {
+                rest.add(row);
+            } else if (reaches(rest, row)) {
+                rest.add(row);
+                rest.removeLast();
+            }
+        }
+        rest.forEach(far::remove);
+        return !rest.isEmpty();
     }
 
     /** Brings a band to its size, by giving its last rows to the next, or taking the first of those that follow. */
@@ -66,7 +101,7 @@ final class TopStep implements Step {
         while (band.size() > size) {
             move(band.last(), band, next, signs);
         }
-        while (band.size() < size && !(next.isEmpty() && rest.isEmpty())) {
+        while (band.size() < size && (!next.isEmpty() || !rest.isEmpty() || refill())) {
             NavigableSet<Row> from = next.isEmpty() ? rest : next;
             move(from.first(), from, band, signs);
         }
@@ -78,7 +113,7 @@ final class TopStep implements Step {
     }
 
     @SuppressWarnings("ReferenceEquality") // Which band it is, whatever its rows.
-    private void change(NavigableSet<Row> band, Row row, int sign, Map<Row, Integer> signs) {
+    private void change(Set<Row> band, Row row, int sign, Map<Row, Integer> signs) {
         if (!(sign > 0 ? band.add(row) : band.remove(row))) {
             throw new IllegalStateException("row " + row + " entered or left twice");
         }

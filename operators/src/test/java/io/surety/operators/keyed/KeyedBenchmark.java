@@ -108,8 +108,10 @@ public final class KeyedBenchmark {
             case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
             case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7));
             case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2);
-            case "plug-rows" ->
-                time(taskOf(manifest + read("plug-medians").replace("tasks:", ""), "plug_medians"), _ -> 0);
+            case "plug_medians", "typical_plug", "top_homes", "silent_plugs" ->
+                time(
+                        taskOf(manifest + (read("plug-medians") + read("home-reports")).replace("tasks:", ""), name),
+                        _ -> 0);
             case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
             case String select when select.contains("(") -> time(planOf(manifest, select), _ -> 0);
             default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);

@@ -1,6 +1,7 @@
 package io.surety.operators.queries;
 
 import io.surety.operators.Globals;
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.rows.PartitionRows;
 import io.surety.operators.rows.RowView;
@@ -99,7 +100,7 @@ public final class RowsBenchmark {
         for (int partition = 0; partition < PARTITIONS; partition++) {
             partitions.get(partition).apply(0, changes[partition], new Scalars(windowEnd, globals.values()));
             byte[] item = partitions.get(partition).take(_ -> null);
-            items[partition] = windowEnd == 0 ? partitions.get(partition).base() : item;
+            items[partition] = windowEnd == 0 ? partitions.get(partition).base(new Slice(Long.MAX_VALUE)) : item;
         }
         long published = System.nanoTime();
         long bytes = 0;

@@ -1,0 +1,51 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.Slice;
+import io.surety.operators.stage.Row;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.plan.KeyedPlan;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes {@link RowChanges} in slices, from rows that need not all exist at once. */
+final class ItemWriter {
+    private static final int WORK_PER_ROW = 20;
+
+    private record Part(Iterator<Row> rows, RowColumns columns) {
+        Part(List<Row> rows, List<ColumnType> types) {
+            this(rows.iterator(), new RowColumns(types, rows.size()));
+        }
+    }
+
+    private final RowChanges item;
+    private final List<Part> parts = new ArrayList<>();
+
+    ItemWriter(KeyedPlan plan, RowChanges item) {
+        this.item = item;
+        for (int index = 0; index < item.feeds().size(); index++) {
+            KeyedPlan.Feed feed = plan.feeds().get(index);
+            RowChanges.Delta delta = item.feeds().get(index);
+            parts.add(new Part(delta.upserted(), feed.columns()));
+            parts.add(new Part(delta.removedKeys(), feed.columns().subList(0, feed.keyCount())));
+        }
+    }
+
+    /** The item, or null if that needs another call. */
+    byte @Nullable [] write(Slice slice) {
+        for (Part part : parts) {
+            for (; !part.columns.isFull(); slice.spend(WORK_PER_ROW)) {
+                if (slice.isOver()) {
+                    return null;
+                }
+                part.columns.add(part.rows.next());
+            }
+        }
+        ByteWriter out = new ByteWriter();
+        item.writeHeader(out, parts.stream().anyMatch(part -> part.columns.hasFailure()));
+        parts.forEach(part -> part.columns.write(out));
+        return out.toBytes();
+    }
+}
