@@ -174,7 +174,7 @@ final class AggregateColumns {
             }
             case QUANTILE -> {
                 OrderedCounts counts = orderedCounts.computeIfAbsent(
-                        measure, _ -> register(measure, new OrderedCounts()));
+                        measure, _ -> register(measure, new OrderedCounts(plan.windowSeconds())));
                 yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
             }
             case QUANTILE_EXCEEDS -> comparisonOf(aggregate);

@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.keyed.ordered.OrderedCounts;
 import io.surety.operators.keyed.threshold.Motion;
 import io.surety.operators.rows.ProjectionCheck;
 import io.surety.protocol.ColumnType;
@@ -33,7 +34,6 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
     private static final int RUNG_BYTES = 160;
     private static final int INDEX_BYTES = 32;
     private static final int TREE_ENTRY_BYTES = 48;
-    private static final int QUANTILE_LOG_BYTES = 1_100;
 
     public static GroupEstimate of(QueryPlan plan, int windowIndex, StreamSchema schema) {
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
@@ -50,9 +50,9 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
         long quantiles = measures(window, WindowAggregate.Kind.QUANTILE);
         long bytes = (long) Long.BYTES * window.aggregates().size()
                 + (numbered ? slotBytes(keys, text) + 2 * INDEX_BYTES : 0)
-                + quantiles * QUANTILE_LOG_BYTES;
+                + quantiles * OrderedCounts.bytesPerGroup(window.windowSeconds(), 0);
         for (WindowAggregate aggregate : window.aggregates()) {
-            bytes += bytesOf(aggregate.kind(), (double) window.windowSeconds() / plan.slideSeconds());
+            bytes += bytesOf(aggregate.kind(), window.windowSeconds(), plan.slideSeconds());
             WindowAggregate.Bound bound = aggregate.bound();
             bytes += bound != null && Motion.of(bound.value(), plan, window.windowSeconds()) == Motion.LEAPS
                     ? RUNG_BYTES
@@ -80,14 +80,15 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                 .count();
     }
 
-    private static long bytesOf(WindowAggregate.Kind kind, double resultsInWindow) {
+    private static long bytesOf(WindowAggregate.Kind kind, long windowSeconds, long slideSeconds) {
         return switch (kind) {
             case COUNT -> 16;
             case SUM, AVG -> 32;
             case COUNT_DISTINCT -> 128;
-            case QUANTILE -> 300;
+            case QUANTILE ->
+                OrderedCounts.bytesPerGroup(windowSeconds, 1) - OrderedCounts.bytesPerGroup(windowSeconds, 0);
             case QUANTILE_EXCEEDS -> 64;
-            case MIN, MAX -> 64 + (long) (40 * Math.sqrt(resultsInWindow));
+            case MIN, MAX -> 64 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
         };
     }
 

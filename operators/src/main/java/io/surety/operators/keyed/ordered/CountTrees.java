@@ -7,7 +7,7 @@ import io.surety.storage.HeapSize;
 import java.util.Arrays;
 
 /**
- * All of each group's values. Changes are appended to the group's log, and reach its tree in sorted batches, so that
+ * All the values of some groups. Changes are appended to the group's log, and reach its tree in sorted batches, so that
  * many share the cost of fetching and rewriting a leaf.
  */
 final class CountTrees {
@@ -16,82 +16,63 @@ final class CountTrees {
     /** A leaf splits only once for a batch, so this bounds its size. */
     private static final int MAX_BATCH = 64;
 
+    private static final int MAX_CHANGE_BYTES = 20;
     private static final int FIRST_LOG_BYTES = 16;
     private static final int MIN_LOG_BYTES = 256;
     private static final int MAX_LOG_BYTES = 4096;
     private static final int READINGS_PER_LOG_BYTE = 2;
     private static final int STAGGERS = 64;
 
-    /** Each log is a cache miss or two away, so up to so many changes go there together: for some groups sooner. */
-    private static final int MAX_STAGED = 8;
-
     private static final int EMPTY_LOG_AND_LEAF_BYTES = 124;
 
-    static final int BYTES_PER_GROUP =
-            (2 * MAX_STAGED + 2) * Long.BYTES + Integer.BYTES + 2 * HeapSize.REFERENCE + EMPTY_LOG_AND_LEAF_BYTES;
+    static final int BYTES_PER_GROUP = Long.BYTES + 2 * HeapSize.REFERENCE;
 
     private final ByteWriter scratch = new ByteWriter();
     private final Entries entries = new Entries();
     private CountNode[] roots = new CountNode[0];
     private ByteWriter[] logs = new ByteWriter[0];
-    // Each group's changes that are not yet in its log, as pairs of a value and a count.
-    private long[] staged = new long[0];
-    private int[] stagedCounts = new int[0];
-    private long[] totals = new long[0];
+    private boolean[] planted = new boolean[0];
     private long[] treeTotals = new long[0];
     private long treeBytes;
     private long logBytes;
 
     void grow(int groupLimit) {
-        int before = roots.length;
         roots = Arrays.copyOf(roots, groupLimit);
         logs = Arrays.copyOf(logs, groupLimit);
-        staged = Arrays.copyOf(staged, Math.multiplyExact(groupLimit, 2 * MAX_STAGED));
-        stagedCounts = Arrays.copyOf(stagedCounts, groupLimit);
-        totals = Arrays.copyOf(totals, groupLimit);
+        planted = Arrays.copyOf(planted, groupLimit);
         treeTotals = Arrays.copyOf(treeTotals, groupLimit);
-        for (int group = before; group < groupLimit; group++) {
-            reset(group);
-        }
     }
 
-    /** What the trees and logs have grown by since they were empty. */
     long growingBytes() {
         return treeBytes + logBytes;
     }
 
-    long total(int group) {
-        return totals[group];
+    boolean has(int group) {
+        return planted[group];
+    }
+
+    void plant(int group) {
+        planted[group] = true;
+        treeBytes += roots[group] == null ? EMPTY_LOG_AND_LEAF_BYTES : 0;
+        reset(group);
+    }
+
+    /** Of a group that has no values left. Merging checks that. */
+    void fell(int group, Slice slice) {
+        merge(group, slice);
+        reset(group);
+        planted[group] = false;
     }
 
     void add(int group, long value, long delta, Slice slice) {
-        totals[group] += delta;
-        int at = 2 * (group * MAX_STAGED + stagedCounts[group]++);
-        staged[at] = value;
-        staged[at + 1] = delta;
-        if (totals[group] == 0) {
-            merge(group, slice);
-            reset(group);
-        } else if (stagedCounts[group] == MAX_STAGED - group % (MAX_STAGED / 2)) {
-            logStaged(group, slice);
-        }
-    }
-
-    private void logStaged(int group, Slice slice) {
-        long room = Math.clamp(Long.highestOneBit(totals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
+        ByteWriter log = logs[group];
+        logBytes -= log.reserve(0).length;
+        logBytes += log.putSigned(value).putSigned(delta).reserve(0).length;
+        long room =
+                Math.clamp(Long.highestOneBit(treeTotals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
         // Logs of one size would all fill in the same slide.
-        room -= room * (group % STAGGERS) / (2 * STAGGERS);
-        scratch.resize(0);
-        for (int at = 2 * group * MAX_STAGED, end = at + 2 * stagedCounts[group]; at < end; at += 2) {
-            scratch.putSigned(staged[at]).putSigned(staged[at + 1]);
-        }
-        if (logs[group].size() + scratch.size() > room) {
+        if (log.size() + MAX_CHANGE_BYTES > room - room * (group % STAGGERS) / (2 * STAGGERS)) {
             merge(group, slice);
-        } else {
-            logBytes -= logs[group].reserve(0).length;
-            logs[group].putRaw(scratch.reserve(0), 0, scratch.size());
-            logBytes += logs[group].reserve(0).length;
-            stagedCounts[group] = 0;
         }
     }
 
@@ -154,14 +135,10 @@ final class CountTrees {
         for (ByteReader in = new ByteReader(log.reserve(0), 0, log.size()); in.remaining() > 0; ) {
             entries.add(in.getSigned(), in.getSigned());
         }
-        for (int at = 2 * group * MAX_STAGED, end = at + 2 * stagedCounts[group]; at < end; at += 2) {
-            entries.add(staged[at], staged[at + 1]);
-        }
     }
 
     private void merge(int group, Slice slice) {
         readLog(group);
-        stagedCounts[group] = 0;
         logs[group].resize(0);
         slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
         entries.sortAndNet();

@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
-/** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
+/** How often each value occurs in each group, and the selected quantiles of that. */
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_READING = 2;
     private static final int WORK_PER_CHANGE = 25;
@@ -21,7 +21,8 @@ public final class OrderedCounts implements Accumulator {
     private static final int EXPIRING = 2;
     private static final int STRIDE = 4;
 
-    private final CountTrees trees = new CountTrees();
+    private final GroupValues values;
+    private final int width;
     private final GroupSet deferred = new GroupSet();
     private final GroupSet modified = new GroupSet();
     private QuantileBands[] quantiles = new QuantileBands[0];
@@ -37,9 +38,24 @@ public final class OrderedCounts implements Accumulator {
     private int pendingSize;
     private int pendingDirection;
 
+    public OrderedCounts(long windowSeconds) {
+        width = widthFor(windowSeconds);
+        values = new GroupValues(width);
+    }
+
+    public static int bytesPerGroup(long windowSeconds, int quantileCount) {
+        return bytesAtWidth(widthFor(windowSeconds), quantileCount);
+    }
+
+    /** Of chunks and bands. A longer window makes a band dearer to load, and its room matter less. */
+    private static int widthFor(long windowSeconds) {
+        return Math.clamp(
+                2 * Long.highestOneBit((long) Math.sqrt((double) windowSeconds)), 16, ValueQueues.LARGEST_CHUNK);
+    }
+
     /** Before any readings, asks for a quantile. The function gives it for a group that is not empty. */
     public IntToLongFunction select(Quantile quantile) {
-        QuantileBands bands = new QuantileBands(quantile, trees);
+        QuantileBands bands = new QuantileBands(quantile, values, width);
         quantiles = Arrays.copyOf(quantiles, quantiles.length + 1);
         quantiles[quantiles.length - 1] = bands;
         return bands::answer;
@@ -52,7 +68,7 @@ public final class OrderedCounts implements Accumulator {
         hasAnswers = Arrays.copyOf(hasAnswers, groupLimit);
         deferred.grow(groupLimit);
         modified.grow(groupLimit);
-        trees.grow(groupLimit);
+        values.grow(groupLimit);
         for (QuantileBands bands : quantiles) {
             bands.grow(groupLimit);
         }
@@ -77,6 +93,11 @@ public final class OrderedCounts implements Accumulator {
             if (waiting[at + 1] != 0 && waiting[at] != pendingValues[pendingFrom]) {
                 flush(group, slice);
             }
+            if (values.isQueueFull(group)) {
+                flush(group, slice);
+                values.moveToTree(group, slice);
+            }
+            values.pass(group, pendingValues[pendingFrom], pendingDirection == ENTERING);
             waiting[at] = pendingValues[pendingFrom];
             waiting[at + 1]++;
         }
@@ -114,16 +135,20 @@ public final class OrderedCounts implements Accumulator {
 
     @Override
     public int bytesPerGroup() {
+        return bytesAtWidth(width, quantiles.length);
+    }
+
+    private static int bytesAtWidth(int width, int quantileCount) {
         return STRIDE * Long.BYTES
                 + 2
                 + 2 * GroupSet.BYTES_PER_GROUP
-                + CountTrees.BYTES_PER_GROUP
-                + QuantileBands.BYTES_PER_GROUP * quantiles.length;
+                + GroupValues.bytesPerGroup(width)
+                + QuantileBands.bytesPerGroup(width) * quantileCount;
     }
 
     @Override
     public long growingBytes() {
-        return trees.growingBytes() + HeapSize.of(pendingGroups) + HeapSize.of(pendingValues);
+        return values.growingBytes() + HeapSize.of(pendingGroups) + HeapSize.of(pendingValues);
     }
 
     private void enqueue(GroupedValues readings, int direction) {
@@ -162,14 +187,14 @@ public final class OrderedCounts implements Accumulator {
         }
         stale[group] = true;
         slice.spend((long) WORK_PER_CHANGE * quantiles.length);
-        trees.add(group, value, delta, slice);
+        values.change(group, value, delta, slice);
         for (QuantileBands bands : quantiles) {
             bands.add(group, value, delta);
         }
     }
 
     private void update(int group, Slice slice) {
-        boolean present = trees.total(group) > 0;
+        boolean present = values.total(group) > 0;
         boolean changed = present != hasAnswers[group];
         for (int i = 0; present && i < quantiles.length; i++) {
             changed |= quantiles[i].update(group, slice);

@@ -9,108 +9,149 @@ import java.util.Arrays;
  * below and above them, answer for many slides. The bands lie side by side in one array, to be walked in order.
  */
 final class QuantileBands {
-    private static final int CAPACITY = 16;
     /** A quantile that left its band is likely to keep going, so few values are kept behind it. */
     private static final int BEHIND = 4;
 
-    // A band's cells: these, and then ascending pairs of a value and its count.
+    // A band's head, which is all that most changes touch.
     private static final int BELOW = 0;
     private static final int ABOVE = 1;
     private static final int SIZE = 2;
-    private static final int LAST_INDEX = 3;
-    private static final int PAIRS = 4;
-    private static final int STRIDE = PAIRS + 2 * CAPACITY;
+    private static final int LEAST = 3;
+    private static final int GREATEST = 4;
+    private static final int ANSWER = 5;
+    private static final int UNDER_ANSWER = 6;
+    private static final int LAST_INDEX = 7;
+    private static final int HEAD = 8;
     private static final long LOST = -1;
 
-    static final int BYTES_PER_GROUP = (STRIDE + 1) * Long.BYTES;
-
     private final Quantile quantile;
-    private final CountTrees trees;
+    private final GroupValues values;
+    private final int capacity;
     private final Entries around = new Entries();
+    private long[] heads = new long[0];
+    /** Each band's ascending pairs of a value and its count. */
     private long[] cells = new long[0];
-    private long[] answers = new long[0];
 
-    QuantileBands(Quantile quantile, CountTrees trees) {
+    QuantileBands(Quantile quantile, GroupValues values, int capacity) {
         this.quantile = quantile;
-        this.trees = trees;
+        this.values = values;
+        this.capacity = capacity;
+    }
+
+    static int bytesPerGroup(int capacity) {
+        return (HEAD + 2 * capacity) * Long.BYTES;
     }
 
     void grow(int groupLimit) {
-        cells = Arrays.copyOf(cells, Math.multiplyExact(groupLimit, STRIDE));
-        answers = Arrays.copyOf(answers, groupLimit);
+        int before = heads.length;
+        cells = Arrays.copyOf(cells, Math.multiplyExact(groupLimit, 2 * capacity));
+        heads = Arrays.copyOf(heads, groupLimit * HEAD);
+        for (int head = before; head < heads.length; head += HEAD) {
+            heads[head + SIZE] = LOST;
+        }
     }
 
     /** As of the last {@link #update}. */
     long answer(int group) {
-        return answers[group];
+        return heads[group * HEAD + ANSWER];
     }
 
     void add(int group, long value, long delta) {
-        int band = group * STRIDE;
-        int size = (int) cells[band + SIZE];
-        if (size == LOST) {
+        int head = group * HEAD;
+        if (heads[head + SIZE] == LOST) {
             return;
         }
-        int first = band + PAIRS;
-        int end = first + 2 * size;
-        if (cells[band + BELOW] > 0 && value < cells[first]) {
-            cells[band + BELOW] += delta;
-        } else if (cells[band + ABOVE] > 0 && value > cells[end - 2]) {
-            cells[band + ABOVE] += delta;
+        heads[head + UNDER_ANSWER] += value < heads[head + ANSWER] ? delta : 0;
+        if (heads[head + BELOW] > 0 && value < heads[head + LEAST]) {
+            heads[head + BELOW] += delta;
+        } else if (heads[head + ABOVE] > 0 && value > heads[head + GREATEST]) {
+            heads[head + ABOVE] += delta;
         } else {
-            int at = first;
-            while (at < end && cells[at] < value) {
-                at += 2;
-            }
-            if (at == end || cells[at] != value) {
-                insert(band, at, end, value, delta);
-            } else if (cells[at + 1] + delta != 0) {
-                cells[at + 1] += delta;
-            } else {
-                System.arraycopy(cells, at + 2, cells, at, end - at - 2);
-                cells[band + SIZE] = size == 1 && cells[band + BELOW] + cells[band + ABOVE] > 0 ? LOST : size - 1;
-            }
+            addInside(group, value, delta);
         }
+    }
+
+    private void addInside(int group, long value, long delta) {
+        int head = group * HEAD;
+        int first = 2 * capacity * group;
+        int size = (int) heads[head + SIZE];
+        int end = first + 2 * size;
+        int at = placeOf(group, value);
+        if (at == end || cells[at] != value) {
+            insert(head, first, at, value, delta);
+        } else if (cells[at + 1] + delta != 0) {
+            cells[at + 1] += delta;
+            return;
+        } else {
+            System.arraycopy(cells, at + 2, cells, at, end - at - 2);
+            heads[head + SIZE] = size == 1 && heads[head + BELOW] + heads[head + ABOVE] > 0 ? LOST : size - 1;
+        }
+        noteEnds(head, first);
     }
 
     /** Finds the quantile of a group that has readings, and says whether it differs from the last answer. */
     boolean update(int group, Slice slice) {
-        int band = group * STRIDE;
-        long total = trees.total(group);
+        int head = group * HEAD;
+        int first = 2 * capacity * group;
+        long total = values.total(group);
         long rank = quantile.rank(total);
-        if (cells[band + SIZE] == LOST || rank <= cells[band + BELOW] || rank > total - cells[band + ABOVE]) {
+        long last = heads[head + ANSWER];
+        int at = first;
+        boolean left = heads[head + SIZE] == LOST || rank <= heads[head + BELOW] || rank > total - heads[head + ABOVE];
+        if (left) {
             load(group, rank, slice);
         }
-        int at = band + PAIRS;
-        for (long left = rank - cells[band + BELOW]; left > cells[at + 1]; at += 2) {
-            left -= cells[at + 1];
+        long under = heads[head + BELOW];
+        if (!left && last >= heads[head + LEAST] && last <= heads[head + GREATEST]) {
+            at = placeOf(group, last);
+            under = heads[head + UNDER_ANSWER];
         }
-        cells[band + LAST_INDEX] = (at - band - PAIRS) / 2L;
-        boolean changed = answers[group] != cells[at];
-        answers[group] = cells[at];
-        return changed;
+        for (; rank <= under; at -= 2) {
+            under -= cells[at - 1];
+        }
+        for (; rank > under + cells[at + 1]; at += 2) {
+            under += cells[at + 1];
+        }
+        heads[head + LAST_INDEX] = (at - first) / 2L;
+        heads[head + UNDER_ANSWER] = under;
+        heads[head + ANSWER] = cells[at];
+        return cells[at] != last;
+    }
+
+    /** The first cell with at least this value. Most are near the last answer. */
+    private int placeOf(int group, long value) {
+        int first = 2 * capacity * group;
+        int end = first + 2 * (int) heads[group * HEAD + SIZE];
+        int at = Math.min(end, first + 2 * (int) heads[group * HEAD + LAST_INDEX]);
+        while (at > first && cells[at - 2] >= value) {
+            at -= 2;
+        }
+        while (at < end && cells[at] < value) {
+            at += 2;
+        }
+        return at;
     }
 
     /** A full band gives up the end that is farther from the quantile. */
-    private void insert(int band, int at, int end, long value, long count) {
-        int first = band + PAIRS;
+    private void insert(int head, int first, int at, long value, long count) {
+        int end = first + 2 * (int) heads[head + SIZE];
         int to = at;
-        if (cells[band + SIZE] < CAPACITY) {
+        if (heads[head + SIZE] < capacity) {
             System.arraycopy(cells, at, cells, at + 2, end - at);
-            cells[band + SIZE]++;
-        } else if (cells[band + LAST_INDEX] < CAPACITY / 2) {
+            heads[head + SIZE]++;
+        } else if (heads[head + LAST_INDEX] < capacity / 2) {
             if (at == end) {
-                cells[band + ABOVE] += count;
+                heads[head + ABOVE] += count;
                 return;
             }
-            cells[band + ABOVE] += cells[end - 1];
+            heads[head + ABOVE] += cells[end - 1];
             System.arraycopy(cells, at, cells, at + 2, end - at - 2);
         } else {
             if (at == first) {
-                cells[band + BELOW] += count;
+                heads[head + BELOW] += count;
                 return;
             }
-            cells[band + BELOW] += cells[first + 1];
+            heads[head + BELOW] += cells[first + 1];
             to -= 2;
             System.arraycopy(cells, first + 2, cells, first, to - first);
         }
@@ -119,17 +160,28 @@ final class QuantileBands {
     }
 
     private void load(int group, long rank, Slice slice) {
-        int band = group * STRIDE;
-        int lower = rank <= cells[band + BELOW] ? CAPACITY - 1 - BEHIND : BEHIND;
-        long below = trees.readAround(group, rank, answers[group], CAPACITY - BEHIND, around, slice);
-        int size = Math.min(CAPACITY, around.size);
+        int head = group * HEAD;
+        int first = 2 * capacity * group;
+        int lower = rank <= heads[head + BELOW] ? capacity - 1 - BEHIND : BEHIND;
+        if (heads[head + SIZE] == LOST) {
+            // Bands that are loaded together must not all run out together.
+            lower = group % capacity;
+        }
+        long below = values.readAround(group, rank, answer(group), lower, capacity - 1 - lower, around, slice);
+        int size = Math.min(capacity, around.size);
         int from = Math.clamp(around.indexOfRank(rank - below) - lower, 0, around.size - size);
         for (int i = 0; i < size; i++) {
-            cells[band + PAIRS + 2 * i] = around.values[from + i];
-            cells[band + PAIRS + 2 * i + 1] = around.counts[from + i];
+            cells[first + 2 * i] = around.values[from + i];
+            cells[first + 2 * i + 1] = around.counts[from + i];
         }
-        cells[band + SIZE] = size;
-        cells[band + BELOW] = below + around.total(0, from);
-        cells[band + ABOVE] = trees.total(group) - below - around.total(0, from + size);
+        heads[head + SIZE] = size;
+        heads[head + BELOW] = below + around.total(0, from);
+        heads[head + ABOVE] = values.total(group) - below - around.total(0, from + size);
+        noteEnds(head, first);
+    }
+
+    private void noteEnds(int head, int first) {
+        heads[head + LEAST] = cells[first];
+        heads[head + GREATEST] = cells[first + 2 * Math.max(0, (int) heads[head + SIZE] - 1)];
     }
 }

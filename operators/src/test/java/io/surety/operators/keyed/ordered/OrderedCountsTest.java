@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ class OrderedCountsTest {
     @ValueSource(longs = {5, 20_000, 1L << 30, Long.MAX_VALUE})
     void aDeepTreeMatchesASortedWindow(long spread) {
         SplittableRandom random = new SplittableRandom(spread);
-        OrderedCounts counts = new OrderedCounts();
+        OrderedCounts counts = new OrderedCounts(200);
         List<Quantile> quantiles = LongStream.rangeClosed(0, 40)
                 .mapToObj(step -> new Quantile(step * 25_000_000))
                 .toList();
@@ -51,9 +52,53 @@ class OrderedCountsTest {
         }
     }
 
+    /** Groups of many sizes, so that some move from queues to trees, and back after a silence. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 300, 1L << 20, Long.MAX_VALUE})
+    void groupsOfEverySizeMatchASortedWindow(long spread) {
+        SplittableRandom random = new SplittableRandom(spread);
+        Quantile quantile = new Quantile(spread == 300 ? 900_000_000 : 500_000_000);
+        OrderedCounts counts = new OrderedCounts(3600);
+        IntToLongFunction answer = counts.select(quantile);
+        counts.grow(40);
+        Slice endless = new Slice(Long.MAX_VALUE);
+        Deque<GroupedValues> window = new ArrayDeque<>();
+        for (int slide = 0; slide < 700; slide++) {
+            if (window.size() == 100) {
+                counts.remove(slide - 100, window.removeFirst());
+                assertThat(counts.digest(endless)).isTrue();
+            }
+            int size = slide > 300 && slide < 420 ? 0 : 500;
+            long drift = spread / 200 * slide;
+            int[] groups = random.doubles(size)
+                    .mapToInt(draw -> (int) (40 * draw * draw * draw))
+                    .toArray();
+            window.add(new GroupedValues(
+                    size,
+                    groups,
+                    random.longs(size, -spread, spread)
+                            .map(value -> value + drift)
+                            .toArray()));
+            counts.add(slide, window.getLast());
+            assertThat(counts.digest(endless) && counts.catchUp(endless)).isTrue();
+            for (int group : List.of(0, random.nextInt(40))) {
+                long[] sorted = window.stream()
+                        .flatMapToLong(readings -> IntStream.range(0, readings.size())
+                                .filter(row -> readings.groups()[row] == group)
+                                .mapToLong(row -> readings.values()[row]))
+                        .sorted()
+                        .toArray();
+                assertThat(counts.isEmpty(group)).isEqualTo(sorted.length == 0);
+                if (sorted.length > 0) {
+                    assertThat(answer.applyAsLong(group)).isEqualTo(sorted[(int) quantile.rank(sorted.length) - 1]);
+                }
+            }
+        }
+    }
+
     @Test
     void aValueMayRepeatMoreOftenThanSixteenBitsCount() {
-        OrderedCounts counts = new OrderedCounts();
+        OrderedCounts counts = new OrderedCounts(200);
         IntToLongFunction median = counts.select(new Quantile(500_000_000));
         counts.grow(1);
         long[] values =
@@ -71,7 +116,7 @@ class OrderedCountsTest {
     @ValueSource(longs = {1, 3, 40, 1000, 1L << 40})
     void slowQuantilesAreFollowedThroughTheirBands(long spread) {
         SplittableRandom random = new SplittableRandom(spread);
-        OrderedCounts counts = new OrderedCounts();
+        OrderedCounts counts = new OrderedCounts(200);
         List<Quantile> quantiles = LongStream.of(0, 500_000_000, 990_000_000, 1_000_000_000)
                 .mapToObj(Quantile::new)
                 .toList();
