@@ -57,3 +57,12 @@ These old tests were not wrong. Each new one is as exact about a promise that is
 | `AbandonedHistoryTest`, `EmptyDisksTest` | An old directory is set aside and refilled, where it used to catch up. Every count is still checked. |
 | `OldControlNodesTest` | Nodes refuse control nodes that are on old copies. The repeated split now needs three nodes emptied, which loses a task's counts, so it runs with no task until the end. With tasks, the status rightly says to add them again. |
 | `FirstReleasePlansTest` | Two marked tests now require the overflow to fail aloud, and the task to answer once it is added again. The overflow is not cured. |
+
+## Later changes
+
+Each was read by someone who had not written it, and accepted.
+
+| change | why it was wrong before |
+| --- | --- |
+| `ThinSecondsAreHeld` needs the whole stream to be thin too | `below` is now a share of the fleet, and a partition with 3% of it cannot make a second short. |
+| [`OnlyShortSecondsAreHeld` and the cold start's test](held-up-readings.md) | The reader noted that the first now excuses a fault on any node, and not only the leader's. |

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No key reports twice, so only the count can show that a second is short. The lateness is 5 s, and a hold lasts 20 s. */
 class KeysWithoutRhythmTest {
@@ -43,9 +42,6 @@ class KeysWithoutRhythmTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the count is measured by the least second that is not empty",
-            withExceptions = AssertionError.class)
     void norDoesOneThatWasMostlyLost() {
         run(100, _ -> USUAL);
         run(1, _ -> USUAL / 4);

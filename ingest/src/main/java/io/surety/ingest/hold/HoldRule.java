@@ -22,9 +22,7 @@ public final class HoldRule {
     /** In a long hold even a small fleet's count is to be trusted, since what it lacks is plainly a backlog. */
     public static boolean isShort(Roll roll, Debts.Second second, double below, boolean inLongHold) {
         RecentCounts before = roll.before();
-        boolean countsTell =
-                before.seconds() >= (roll.fleet().repeats() >= FLEET ? RecentCounts.FEWEST_SECONDS : SECONDS_OF_A_BURST)
-                        && Math.round(before.mean() * before.seconds()) >= FLEET;
+        boolean countsTell = countsTell(roll);
         return roll.hasRoom()
                 && (lacksKeys(roll, below)
                         || (countsTell && before.isFarUnder(roll.readings(), below, inLongHold ? 1 : FLEET))
@@ -52,8 +50,14 @@ public final class HoldRule {
         return own.readings() >= below * own.before().mean();
     }
 
+    private static boolean countsTell(Roll roll) {
+        RecentCounts before = roll.before();
+        return before.seconds() >= (roll.fleet().repeats() >= FLEET ? RecentCounts.FEWEST_SECONDS : SECONDS_OF_A_BURST)
+                && Math.round(before.mean() * before.seconds()) >= FLEET;
+    }
+
     private static boolean hasFallen(Roll own, double below) {
-        return own.hasRoom() && own.fleet().repeats() >= FLEET && own.before().isSuddenFall(own.readings(), below);
+        return own.hasRoom() && countsTell(own) && own.before().isSuddenFall(own.readings(), below);
     }
 
     private static boolean lacksKeys(Roll roll, double below) {

@@ -5,6 +5,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -17,6 +18,9 @@ public final class RecentCounts {
     static final int UNPROVEN_SECONDS = 30;
 
     static final int FEWEST_SECONDS = 10;
+
+    /** So four falls in a minute are taken for faults, and more for noise. */
+    private static final int SECONDS_A_FAULT = 15;
 
     private final long[] all;
 
@@ -123,13 +127,17 @@ public final class RecentCounts {
         if (minute.length < FEWEST_SECONDS) {
             return false;
         }
-        double squares = 0;
-        for (int index = 1; index < minute.length; index++) {
-            squares += Math.pow((double) Math.max(0, minute[index - 1] - minute[index]), 2);
-        }
+        double squares = IntStream.range(1, minute.length)
+                .mapToDouble(index -> (double) Math.max(0, minute[index - 1] - minute[index]))
+                .sorted()
+                .limit(minute.length - 1L - minute.length / SECONDS_A_FAULT)
+                .map(fall -> fall * fall)
+                .sum();
         Arrays.sort(minute);
         double median = (double) minute[minute.length / 2];
-        return count < share * median - Math.max(3 * Math.sqrt(median), 8 * Math.sqrt(squares / minute.length));
+        double least = share * median - Math.max(3 * Math.sqrt(median), 10 * Math.sqrt(squares / minute.length));
+        // If the last second has closed with as few, or more than faults explain, the fleet is no longer what it was.
+        return count < least && counts[counts.length - 1] >= least && minute[minute.length / SECONDS_A_FAULT] >= least;
     }
 
     /** Whether a count is under any that {@link #isFarUnder} starts from. */
