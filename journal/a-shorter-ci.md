@@ -25,6 +25,8 @@ Each stage says how many cores it needs, and starts when they are free, the long
 - `wait -n` missed stages that ended while the shell was copying a tree, so the queue polls.
 - The audit and the browser tests used to exit with 0 when they could not run. Under `CI` they now fail.
 
+The first whole run took 1,420 s, with other work on the machine at idle priority. The unit tests took 1,187 s of that on their ten cores, and the last audits ended the run. The audits of two faults at once were added later.
+
 ## The module split
 
 `cluster` was split into `api`, `mesh`, `dataflow`, `control` and the rest in one mechanical commit, so that Maven enforces the layers and tests them side by side.
