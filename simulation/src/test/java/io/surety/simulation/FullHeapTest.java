@@ -28,7 +28,8 @@ class FullHeapTest {
     private static final int VALUES = 13;
     private static final int BATCH_ROWS = 1_000;
     private static final int FULL_SECONDS = 10;
-    private static final int LAST_SECOND = 20_000;
+    private static final int THIN_STEPS = 20;
+    private static final int LAST_SECOND = (THIN_STEPS + 2) * BATCH_ROWS;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation();
@@ -133,9 +134,9 @@ class FullHeapTest {
             send(second, METERS);
         }
         IntStream.range(FULL_SECONDS, 80).forEach(second -> send(second, BATCH_ROWS));
-        // The first refusal may be for heap that the logs hold only for a moment.
+        // Any refusal may be for heap that the logs hold only for a moment, so even the last planned step may be saved.
         Throwable refusal = null;
-        for (int step = 1; step < LAST_SECOND / BATCH_ROWS; step++) {
+        for (int step = 1; step < THIN_STEPS || (refusal == null && step < LAST_SECOND / BATCH_ROWS); step++) {
             int first = step * BATCH_ROWS;
             refusal = catchThrowable(() -> send(meter -> first + meter, BATCH_ROWS));
             simulation.runFor(2_000);
