@@ -9,6 +9,7 @@ import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.OR;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -27,6 +28,9 @@ final class VectorKernels extends Kernels {
     private static final VectorSpecies<Integer> HALF_INTS = LANES == 8 ? IntVector.SPECIES_256 : IntVector.SPECIES_128;
 
     private static final Lanes PACKING = new Lanes(LANES);
+    private static final Fours FOURS = new Fours();
+    private static final int[] LANE_BITS =
+            IntStream.range(0, 16).map(lane -> 1 << lane).toArray();
 
     /** Vectors of other sizes gain too little or are untried. */
     static Kernels ifSuited() {
@@ -100,9 +104,15 @@ final class VectorKernels extends Kernels {
         int kept = 0;
         for (int i = 0; i < whole; i += LANES) {
             long bits = (marks[i >>> 6] >>> i) & ((1 << LANES) - 1);
-            LongVector.fromArray(LONGS, values, i)
-                    .compress(VectorMask.fromLong(LONGS, bits))
-                    .intoArray(into, kept);
+            LongVector next = LongVector.fromArray(LONGS, values, i);
+            if (LANES == 8) {
+                next.compress(VectorMask.fromLong(LONGS, bits)).intoArray(into, kept);
+            } else {
+                IntVector.fromArray(INTS, FOURS.compressing, 8 * (int) bits)
+                        .selectFrom(next.reinterpretAsInts())
+                        .reinterpretAsLongs()
+                        .intoArray(into, kept);
+            }
             kept += Long.bitCount(bits);
         }
         return compressFrom(whole, kept, values, count, marks, into);
@@ -114,11 +124,14 @@ final class VectorKernels extends Kernels {
         int taken = 0;
         for (int i = 0; i < whole; i += LANES) {
             long bits = (marks[i >>> 6] >>> i) & ((1 << LANES) - 1);
-            LongVector.fromArray(LONGS, values, taken)
-                    .sub(common)
-                    .expand(VectorMask.fromLong(LONGS, bits))
-                    .add(common)
-                    .intoArray(into, i);
+            LongVector next = LongVector.fromArray(LONGS, values, taken).sub(common);
+            LongVector expanded = LANES == 8
+                    ? next.expand(VectorMask.fromLong(LONGS, bits))
+                    : IntVector.fromArray(INTS, FOURS.expanding, 8 * (int) bits)
+                            .selectFrom(next.reinterpretAsInts())
+                            .reinterpretAsLongs()
+                            .and(LongVector.fromArray(LONGS, FOURS.marked, 4 * (int) bits));
+            expanded.add(common).intoArray(into, i);
             taken += Long.bitCount(bits);
         }
         expandFrom(whole, taken, values, marks, common, into, count);
@@ -190,7 +203,11 @@ final class VectorKernels extends Kernels {
             for (int i = 0; bits != 0 && i < Long.SIZE; i += 2 * LANES) {
                 int at = first + word * Long.SIZE + i;
                 IntVector.fromArray(INTS, counts, at)
-                        .add(delta, VectorMask.fromLong(INTS, bits >>> i))
+                        .add(
+                                delta,
+                                IntVector.fromArray(INTS, LANE_BITS, 0)
+                                        .and((int) (bits >>> i))
+                                        .compare(NE, 0))
                         .intoArray(counts, at);
             }
         }
@@ -202,11 +219,14 @@ final class VectorKernels extends Kernels {
         for (int i = Long.SIZE - LANES; i >= 0; i -= LANES) {
             long bits = (bitmap >>> i) & ((1 << LANES) - 1);
             taken -= Long.bitCount(bits);
-            LongVector.fromArray(LONGS, values, taken)
-                    .sub(common)
-                    .expand(VectorMask.fromLong(LONGS, bits))
-                    .add(common)
-                    .intoArray(values, target + i);
+            LongVector next = LongVector.fromArray(LONGS, values, taken).sub(common);
+            LongVector expanded = LANES == 8
+                    ? next.expand(VectorMask.fromLong(LONGS, bits))
+                    : IntVector.fromArray(INTS, FOURS.expanding, 8 * (int) bits)
+                            .selectFrom(next.reinterpretAsInts())
+                            .reinterpretAsLongs()
+                            .and(LongVector.fromArray(LONGS, FOURS.marked, 4 * (int) bits));
+            expanded.add(common).intoArray(values, target + i);
         }
     }
 
@@ -252,6 +272,29 @@ final class VectorKernels extends Kernels {
                 sources[2 * lane] = bit / Integer.SIZE;
                 sources[2 * lane + 1] = Math.min(bit / Integer.SIZE + 1, 2 * longs - 1);
                 shifts[lane] = bit % Integer.SIZE;
+            }
+        }
+    }
+
+    /**
+     * For each way to mark four longs, how to permute their ints, and the marks as whole lanes. AVX2 has no masks, and the JVM
+     * makes one from bits by PDEP, which some processors take very long for.
+     */
+    private static final class Fours {
+        final int[] compressing = new int[16 * 8];
+        final int[] expanding = new int[16 * 8];
+        final long[] marked = new long[16 * 4];
+
+        Fours() {
+            for (int half = 0; half < compressing.length; half++) {
+                int bits = half / 8;
+                int lane = half % 8 / 2;
+                if ((bits >>> lane & 1) != 0) {
+                    int kept = 2 * Integer.bitCount(bits & ((1 << lane) - 1)) + half % 2;
+                    compressing[8 * bits + kept] = half % 8;
+                    expanding[half] = kept;
+                    marked[half / 2] = -1;
+                }
             }
         }
     }
