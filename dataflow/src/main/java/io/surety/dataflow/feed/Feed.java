@@ -41,6 +41,11 @@ public final class Feed {
 
         /** A hole has been filled, in part at least. */
         default void repaired() {}
+
+        /** Whether it has loaded what it needs to make the slides past this one. */
+        default boolean isLoadedFor(long after) {
+            return true;
+        }
     }
 
     private final FeedId id;
@@ -267,6 +272,10 @@ public final class Feed {
         boolean adrift = id.kind() == FeedId.Kind.COUNTS && !reaches(mark);
         return onceForced(new Holding(
                 id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null, log().diskBytes()));
+    }
+
+    CompletableFuture<Boolean> isLoadedFor(long after) {
+        return CompletableFuture.completedFuture(!deleted && owner.isLoadedFor(after));
     }
 
     boolean isDeleted() {

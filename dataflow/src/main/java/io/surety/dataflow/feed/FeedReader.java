@@ -32,6 +32,7 @@ public final class FeedReader {
             (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
             in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
+    static final Method<Request, Boolean> LOADED = new Method<>("feed.loaded", Network.Lane.URGENT, REQUEST, Codec.BOOLEAN);
 
     /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
     private static final long COPY_SPACING_MS = 8;
@@ -64,6 +65,13 @@ public final class FeedReader {
     /** The slides past {@code after}, from one node if they fit a message. */
     public CompletableFuture<Span> readFrom(String node, FeedId feed, long after) {
         return orInPieces(feed, links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE)));
+    }
+
+    /** Whether a node has loaded what it needs to make the slides past {@code after}. False if it does not answer. */
+    public CompletableFuture<Boolean> isLoadedAt(String node, FeedId feed, long after) {
+        return links.peers().reachable(node)
+                ? Async.orElse(links.rpc().call(node, LOADED, new Request(feed, after, Long.MAX_VALUE)), false)
+                : CompletableFuture.completedFuture(false);
     }
 
     /** At least one slide of history that no commit or result waits for, when a replica has time to spare. */

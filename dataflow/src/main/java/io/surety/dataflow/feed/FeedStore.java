@@ -51,6 +51,10 @@ public final class FeedStore {
         links.rpc().serve(FeedReader.READ, request -> read(request));
         links.rpc().serve(Copying.FIRST, this::copyFirst);
         links.rpc().serve(Copying.REST, this::copyRest);
+        links.rpc()
+                .serve(
+                        FeedReader.LOADED,
+                        request -> onFeed(request.feed(), Feed::upkeep, feed -> feed.isLoadedFor(request.after())));
 
         links.rpc()
                 .serve(

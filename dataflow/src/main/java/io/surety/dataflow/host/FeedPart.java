@@ -156,6 +156,11 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     }
 
     @Override
+    public boolean isLoadedFor(long after) {
+        return !copier.copying() && (caughtUp || (!isLoading() && position() >= after));
+    }
+
+    @Override
     public void copied(Span copy) {
         startAt(copy.through());
         feed.append(copy);

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Copies a part's output from a peer in place of computing it: at a replica that only stores, and under overload at all but
- * the first. It is as exact and as durable as before, but this replica must load its state before it can make any.
+ * the first. It is as exact and as durable as before, but this replica must load its state before it can make any. So
+ * it leaves the work only to a source that has loaded its own.
  */
 final class OutputCopier {
     private static final long RETRY_MS = 200;
@@ -37,6 +38,10 @@ final class OutputCopier {
     private int failures;
     private boolean copying;
     private boolean pulling;
+    private boolean sourceLoaded;
+
+    /** At first the source may be behind for want of the very CPU that copying frees. Later it must send rows to be trusted. */
+    private boolean trustsWord;
 
     OutputCopier(Hosting services, Loop loop, FeedId feed, Producer producer) {
         this.services = services;
@@ -55,12 +60,8 @@ final class OutputCopier {
         boolean computes = from.isEmpty();
         storing = stores;
         sources = from;
-        // At first the source may be behind for want of the very CPU that this frees. Later it must prove itself.
-        if (stores || (!computes && !lightened)) {
-            copying = true;
-            watch.sentRows();
-        }
-        copying &= !computes;
+        copying = !computes && (copying || stores);
+        trustsWord = !computes && !copying && (trustsWord || !lightened);
         lightened = lighten;
         pull();
     }
@@ -73,8 +74,14 @@ final class OutputCopier {
     private void copy(Span span) {
         if (!sources.isEmpty() && span.through() >= producer.position()) {
             copying = true;
+            trustsWord = false;
+            watch.sentRows();
             producer.copied(span);
         }
+    }
+
+    private void handOver() {
+        copy(Span.empty(producer.position(), producer.position()));
     }
 
     private void act(SourceWatch.Verdict verdict) {
@@ -83,7 +90,7 @@ final class OutputCopier {
             producer.wake();
         } else if (verdict == SourceWatch.Verdict.WORKING && !copying && !producer.caughtUp()) {
             // A starved source sends no rows to prove itself, and a replica that is still loading holds up every move.
-            copy(Span.empty(producer.position(), producer.position()));
+            handOver();
         }
     }
 
@@ -97,6 +104,14 @@ final class OutputCopier {
         }
         String node = sources.get(Math.floorMod(failures, sources.size()));
         pulling = true;
+        if (!storing) {
+            loop.when(services.feeds().reader().isLoadedAt(node, feed, producer.position()), loaded -> {
+                sourceLoaded = loaded;
+                if (loaded && trustsWord) {
+                    handOver();
+                }
+            });
+        }
         long askedAtMs = nowMs();
         loop.when(
                 services.feeds().reader().readFrom(node, feed, producer.position()),
@@ -109,8 +124,7 @@ final class OutputCopier {
                 failure -> {
                     var _ = Async.expected(failure);
                     failures++;
-                    act(watch.sentNone(
-                            askedAtMs, nowMs(), services.links().peers().reachable(node)));
+                    act(watch.sentNone(askedAtMs, nowMs(), sourceLoaded && services.links().peers().reachable(node)));
                     loop.schedule(RETRY_MS, () -> {
                         pulling = false;
                         pull();

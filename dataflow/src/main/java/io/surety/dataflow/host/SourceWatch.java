@@ -20,17 +20,18 @@ final class SourceWatch {
         UNKNOWN
     }
 
-    private long unreachableSinceMs = NEVER;
+    private long unableSinceMs = NEVER;
 
     void sentRows() {
-        unreachableSinceMs = NEVER;
+        unableSinceMs = NEVER;
     }
 
-    Verdict sentNone(long askedAtMs, long nowMs, boolean reachable) {
-        unreachableSinceMs = reachable ? NEVER : Math.min(unreachableSinceMs, nowMs);
-        if (nowMs - askedAtMs >= STUCK_MS || unreachableSinceMs < nowMs - PAUSE_MS) {
+    /** @param able whether it can be reached, and has loaded its state */
+    Verdict sentNone(long askedAtMs, long nowMs, boolean able) {
+        unableSinceMs = able ? NEVER : Math.min(unableSinceMs, nowMs);
+        if (nowMs - askedAtMs >= STUCK_MS || unableSinceMs < nowMs - PAUSE_MS) {
             return Verdict.FAILED;
         }
-        return reachable && nowMs - askedAtMs >= Feed.WAIT_MS ? Verdict.WORKING : Verdict.UNKNOWN;
+        return able && nowMs - askedAtMs >= Feed.WAIT_MS ? Verdict.WORKING : Verdict.UNKNOWN;
     }
 }
