@@ -351,6 +351,7 @@ final class Controller {
         Loads loads = new Loads(
                 taken.loadsSince(marksVersion),
                 taken.busy(),
+                taken.lowerShares(),
                 attendance.downBefore(draft.clusterTimeMs() - REBUILD_AFTER_MS),
                 attendance.downBefore(draft.clusterTimeMs() - PROMOTE_AFTER_MS));
         marksVersion = draft.version();

@@ -41,6 +41,7 @@ final class Survey {
 
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
+    private final Map<String, Map<Long, Double>> lowerShares = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
@@ -72,6 +73,7 @@ final class Survey {
         stopped.putAll(report.stopped());
         sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
         busy.put(node, report.load().busy());
+        lowerShares.put(node, report.load().lowerShares());
         if (report.warm()) {
             warm.add(node);
         }
@@ -113,6 +115,10 @@ final class Survey {
     /** How busy each node was, even one that was too busy to say more in time. */
     Map<String, Double> busy() {
         return busy;
+    }
+
+    Map<String, Map<Long, Double>> lowerShares() {
+        return lowerShares;
     }
 
     /** The nodes whose disks hang. They count as not having answered. */

@@ -133,6 +133,7 @@ class BalancerTest {
                                     mostKeyBytes.getOrDefault(node.id(), LARGE),
                                     disks.getOrDefault(node.id(), DiskWatch.State.WELL),
                                     new TreeMap<>(),
+                                    new TreeMap<>(),
                                     new TreeMap<>())));
             for (Part part : Part.allOf(draft.map())) {
                 List<String> replicas = part.placement().replicas();

@@ -29,16 +29,23 @@ class LoadingSourceTest {
     /** It is back before the others would have taken it for gone. */
     @Test
     void replicasThatCopyTakeOver() {
+        live.cluster.machine(RESTARTED).setTaskCostUs(70_000);
         overload();
         restartSlowly();
+        // Room to load one more partition each, but not to restore the task.
+        setCostAtTheOthers(45_000);
 
         requireLowToGoOn();
     }
 
-    private void overload() {
+    private void setCostAtTheOthers(int us) {
         IntStream.range(0, 3)
                 .filter(node -> node != RESTARTED)
-                .forEach(node -> live.cluster.machine(node).setTaskCostUs(70_000));
+                .forEach(node -> live.cluster.machine(node).setTaskCostUs(us));
+    }
+
+    private void overload() {
+        setCostAtTheOthers(70_000);
         live.runUntil("low gives way", 30, () -> !live.actions("left low").isEmpty());
         live.run(2);
     }
@@ -57,7 +64,9 @@ class LoadingSourceTest {
 
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).setTaskCostUs(0));
         live.runPastTheOverload();
-        assertThat(live.checkedLabels("low")).allMatch(label -> label.startsWith("exact")).endsWith("exact");
+        assertThat(live.checkedLabels("low"))
+                .allMatch(label -> label.startsWith("exact"))
+                .endsWith("exact");
     }
 
     private long newestOfLow() {

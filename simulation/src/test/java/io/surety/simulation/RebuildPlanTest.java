@@ -128,7 +128,15 @@ class RebuildPlanTest {
                 .nodes()
                 .forEach(node -> nodes.put(
                         node.id(),
-                        new NodeLoad(0, 2, 0, 1 << 30, DiskWatch.State.WELL, new TreeMap<>(), new TreeMap<>())));
+                        new NodeLoad(
+                                0,
+                                2,
+                                0,
+                                1 << 30,
+                                DiskWatch.State.WELL,
+                                new TreeMap<>(),
+                                new TreeMap<>(),
+                                new TreeMap<>())));
         Part.allOf(draft.map())
                 .forEach(part -> part.placement()
                         .replicas()

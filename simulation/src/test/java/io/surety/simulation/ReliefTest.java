@@ -222,7 +222,8 @@ class ReliefTest {
                             1,
                             DiskWatch.State.WELL,
                             new TreeMap<>(),
-                            new TreeMap<>(Map.of(background.id(), backgroundCores))));
+                            new TreeMap<>(Map.of(background.id(), backgroundCores)),
+                            new TreeMap<>()));
         }
         Loads loads =
                 new Loads(nodes, scene == Scene.SILENT ? Map.of() : Map.of("a", busy, "b", busy, "c", busy), Set.of());

@@ -40,8 +40,8 @@ public final class Combiners {
 
         Combiner(CountsScope scope) {
             work = new Work.Counts(scope.countsId());
-            closedLoop = meter.loopOf(closedWorker, List.of()).forWork(work);
-            openLoop = meter.loopOf(openWorker, List.of()).forWork(work);
+            closedLoop = meter.loopOf(closedWorker, work, List.of()).forWork(work);
+            openLoop = meter.loopOf(openWorker, work, List.of()).forWork(work);
             closed = new ClosedCombiner(services, closedLoop, scope);
             open = new OpenCombiner(services, openLoop, scope);
         }

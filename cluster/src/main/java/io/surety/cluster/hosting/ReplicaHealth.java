@@ -71,7 +71,8 @@ public final class ReplicaHealth {
                 services.partitionHeap().mostKeyBytes(),
                 disk.state(),
                 new TreeMap<>(),
-                usage.taskCores());
+                usage.taskCores(),
+                usage.lowerShares());
         List<CompletableFuture<Boolean>> noted = new ArrayList<>();
         hosted.forEach((name, host) -> {
             boolean moving = inTransit.contains(name);

@@ -12,16 +12,13 @@ import io.surety.consensus.GroupSpec;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
-import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.StreamEntry;
-import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.dataflow.load.PartLoop;
-import io.surety.dataflow.load.Priorities;
 import io.surety.dataflow.load.Work;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +58,7 @@ public final class Replicas {
     public void update(ControlState state) {
         if (state.map().version() != placedVersion) {
             placedVersion = state.map().version();
-            meter.setPriorities(prioritiesOf(state.map()));
+            meter.setPriorities(Ranking.of(state.map()));
             place(state.map());
             combiners.mapChanged();
             closes.follow(state.map());
@@ -89,27 +86,6 @@ public final class Replicas {
         return health;
     }
 
-    private static Priorities prioritiesOf(ClusterMap map) {
-        Map<Work, Integer> byWork = new HashMap<>();
-        for (StreamEntry stream : map.streams()) {
-            for (TaskEntry task : map.tasksOf(stream.id())) {
-                byWork.put(new Work.Task(task.id()), task.priority());
-                for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
-                    if (task.first() != null) {
-                        long id = stream.countsOf(task, window.measure()).id();
-                        byWork.merge(new Work.Counts(id), task.priority(), Math::max);
-                        byWork.merge(
-                                new Work.Window(id, window.seconds(), window.isRankedBy(task)),
-                                task.priority(),
-                                Math::max);
-                    }
-                }
-            }
-        }
-        map.vertices().forEach(vertex -> byWork.put(new Work.Task(vertex.id()), vertex.priority()));
-        return new Priorities(byWork);
-    }
-
     private void place(ClusterMap map) {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
         inTransit.clear();
@@ -128,6 +104,7 @@ public final class Replicas {
                         partition.placement().replicas(),
                         () -> services.control().predates(created));
                 host(
+                        stream,
                         blocks,
                         partition.placement(),
                         unwanted,
@@ -137,6 +114,7 @@ public final class Replicas {
                 for (int index = 0; index < counts.ranges().size(); index++) {
                     int range = index;
                     host(
+                            stream,
                             FeedId.counts(counts.id(), range),
                             counts.ranges().get(range).placement(),
                             unwanted,
@@ -176,7 +154,12 @@ public final class Replicas {
         }
     }
 
-    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
+    private void host(
+            StreamEntry stream,
+            FeedId id,
+            Placement placement,
+            Set<String> unwanted,
+            Function<PartLoop, Hosted> start) {
         String name = id.toString();
         if (placement.inTransitAt(services.links().self())) {
             inTransit.add(name);
@@ -185,7 +168,7 @@ public final class Replicas {
             List<String> alike = hosted.keySet().stream()
                     .filter(other -> other.startsWith(id.family() + "-"))
                     .toList();
-            PartLoop loop = meter.loopOf(name, alike);
+            PartLoop loop = meter.loopOf(name, new Work.Ingest(stream.id()), alike);
             hosted.put(name, start.apply(loop));
             unstarted.put(name, loop);
         }

@@ -31,6 +31,12 @@ final class Headroom {
         return busyReplicas(loads::busy, Loads.SHORT);
     }
 
+    /** Whether CPU would be short even without the work that goes after a task. */
+    boolean isShortFor(TaskEntry task) {
+        return !busyReplicas(node -> loads.busy(node) - loads.busyBelow(node, task.id()), Loads.SHORT)
+                .isEmpty();
+    }
+
     boolean mayBeShort() {
         return !busyReplicas(this::busyAtWorst, Loads.SHORT).isEmpty();
     }
@@ -71,8 +77,9 @@ final class Headroom {
                 .flatMap(partition -> partition.placement().computing().stream().skip(1))
                 .forEach(node -> idle.merge(node, 1, Integer::sum));
         // A replica has one worker, and a node is as busy as its busiest.
-        return fits(
-                node -> coresEach * Math.ceilDiv(idle.getOrDefault(node, 0), loads.cores(node)) * loads.cores(node));
+        return fits(node -> loads.cores(node)
+                * (coresEach * Math.ceilDiv(idle.getOrDefault(node, 0), loads.cores(node))
+                        - loads.busyBelow(node, task.id())));
     }
 
     private boolean fits(ToDoubleFunction<String> addedCores) {

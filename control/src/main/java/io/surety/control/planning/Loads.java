@@ -16,16 +16,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes those that answered, and that act on a state no older than the survey before
  * @param busyByNode also has the nodes that were too busy to answer in full
+ * @param lowerShares of the same nodes, as in {@link NodeLoad}
  * @param absent those that have been unreachable, or had a disk that hangs, for so long that their copies should be rebuilt
  * @param away the same, for so long that others should compute in their place
  */
 public record Loads(
-        SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent, Set<String> away) {
+        SortedMap<String, NodeLoad> nodes,
+        Map<String, Double> busyByNode,
+        Map<String, Map<Long, Double>> lowerShares,
+        Set<String> absent,
+        Set<String> away) {
     /** A node that is busier than this is short of CPU. */
     static final double SHORT = 0.8;
 
     public Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
-        this(nodes, busyByNode, absent, absent);
+        this(nodes, busyByNode, Map.of(), absent, absent);
     }
 
     /** Whether every one of these nodes has a full, current copy of the part. */
@@ -85,6 +90,11 @@ public record Loads(
     double taskCores(String node, long taskId) {
         NodeLoad load = nodes.get(node);
         return load == null ? 0 : load.taskCores().getOrDefault(taskId, 0.0);
+    }
+
+    /** The part of {@link #busy} that a task need not wait for. */
+    double busyBelow(String node, long taskId) {
+        return busy(node) * lowerShares.getOrDefault(node, Map.of()).getOrDefault(taskId, 0.0);
     }
 
     double sum(ToDoubleFunction<String> ofNode) {

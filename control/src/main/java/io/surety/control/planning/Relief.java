@@ -77,7 +77,7 @@ final class Relief {
             shortSurveys = 0;
             declare(draft, loads, shortNodes, starved);
             if (!waitsForMoves(headroom)) {
-                giveWay(draft, starved, stillLate, stillNext, nowMs);
+                giveWay(draft, headroom, starved, stillLate, stillNext, nowMs);
             }
         }
         List<TaskEntry> unrelieved = headroom.mayBeShort() ? shortfall.strained() : List.of();
@@ -113,7 +113,13 @@ final class Relief {
     }
 
     /** The weakest task that has anything left to give first gives up its spare operators, and then its quality. */
-    private void giveWay(Draft draft, List<TaskEntry> starved, List<TaskEntry> late, List<TaskEntry> next, long nowMs) {
+    private void giveWay(
+            Draft draft,
+            Headroom headroom,
+            List<TaskEntry> starved,
+            List<TaskEntry> late,
+            List<TaskEntry> next,
+            long nowMs) {
         ClusterMap map = draft.map();
         Overload overload = map.overload();
         TaskEntry task = map.tasks().stream()
@@ -122,6 +128,7 @@ final class Relief {
                         ? next.contains(each) && mayDegrade(map, each, late)
                         : starved.stream().anyMatch(other -> yields(each, other)))
                 .min(WEAKEST_FIRST)
+                .filter(headroom::isShortFor)
                 .orElse(null);
         if (task == null) {
             return;

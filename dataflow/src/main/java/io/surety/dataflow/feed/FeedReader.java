@@ -32,7 +32,8 @@ public final class FeedReader {
             (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
             in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
-    static final Method<Request, Boolean> LOADED = new Method<>("feed.loaded", Network.Lane.URGENT, REQUEST, Codec.BOOLEAN);
+    static final Method<Request, Boolean> LOADED =
+            new Method<>("feed.loaded", Network.Lane.URGENT, REQUEST, Codec.BOOLEAN);
 
     /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
     private static final long COPY_SPACING_MS = 8;

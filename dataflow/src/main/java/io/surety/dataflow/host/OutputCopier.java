@@ -124,7 +124,10 @@ final class OutputCopier {
                 failure -> {
                     var _ = Async.expected(failure);
                     failures++;
-                    act(watch.sentNone(askedAtMs, nowMs(), sourceLoaded && services.links().peers().reachable(node)));
+                    act(watch.sentNone(
+                            askedAtMs,
+                            nowMs(),
+                            sourceLoaded && services.links().peers().reachable(node)));
                     loop.schedule(RETRY_MS, () -> {
                         pulling = false;
                         pull();

@@ -36,8 +36,8 @@ public final class LoadMeter {
     private long processNanos;
     private @Nullable Usage last;
 
-    /** What was used between two readings. Cores are by the id of the task. */
-    public record Usage(double busy, SortedMap<Long, Double> taskCores) {}
+    /** What was used between two readings. The maps are those of {@link NodeLoad}. */
+    public record Usage(double busy, SortedMap<Long, Double> taskCores, SortedMap<Long, Double> lowerShares) {}
 
     public LoadMeter(Platform platform, BackgroundPace pace) {
         this.pace = pace;
@@ -57,8 +57,10 @@ public final class LoadMeter {
     /**
      * A new part gets the worker with the fewest of its like. One that returns to this node gets its old loop, so it
      * cannot overtake its own deletion.
+     *
+     * @param own gives the loop's own steps their priority
      */
-    public PartLoop loopOf(String part, List<String> hostedAlike) {
+    public PartLoop loopOf(String part, Work own, List<String> hostedAlike) {
         List<Worker> taken = hostedAlike.stream()
                 .map(other -> Objects.requireNonNull(loops.get(other)).worker())
                 .toList();
@@ -66,12 +68,12 @@ public final class LoadMeter {
                 .mapToObj(turn -> workerOf(platform.workerLoop(loops.size() + turn)))
                 .min(Comparator.comparingInt(candidate -> Collections.frequency(taken, candidate)))
                 .orElseThrow();
-        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, pace));
+        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, own, nanosByTask, pace));
     }
 
     /** Orders the steps of a loop that hosts no partition or range. It does not count as a busy worker. */
     public WorkerLoop ordered(Loop loop) {
-        return otherLoops.computeIfAbsent(loop, _ -> new WorkerLoop(newWorker(loop), platform));
+        return otherLoops.computeIfAbsent(loop, _ -> new WorkerLoop(newWorker(loop), platform, new Work.Control()));
     }
 
     /**
@@ -96,13 +98,26 @@ public final class LoadMeter {
         for (Worker worker : workers) {
             busy = Math.max(busy, worker.busyMs().getAndSet(0) / elapsedMs);
         }
-        Usage usage = new Usage(Math.min(1, busy), new TreeMap<>());
+        Usage usage = new Usage(Math.min(1, busy), new TreeMap<>(), lowerShares());
         for (long task : List.copyOf(nanosByTask.keySet())) {
             usage.taskCores.put(task, Objects.requireNonNull(nanosByTask.remove(task)) / NANOS_PER_MS / elapsedMs);
         }
         last = usage;
 
         return usage;
+    }
+
+    private SortedMap<Long, Double> lowerShares() {
+        var demands = workers.stream().map(worker -> worker.demand().take()).toList();
+        Map<Long, Double> byPriority = new HashMap<>();
+        SortedMap<Long, Double> shares = new TreeMap<>();
+        priorities.byWork().forEach((work, priority) -> {
+            double share = byPriority.computeIfAbsent(priority, _ -> Demand.shareBelow(priority, demands));
+            if (share > 0 && work instanceof Work.Task(long taskId)) {
+                shares.put(taskId, share);
+            }
+        });
+        return shares;
     }
 
     private Worker workerOf(Loop loop) {

@@ -12,6 +12,7 @@ import java.util.SortedMap;
  * @param mostKeyBytes the heap that the keys of all its partitions may take
  * @param replicas by the name of their part
  * @param taskCores how many workers each task's keyed operators occupy, by task id
+ * @param lowerShares the part of {@code busy} in which only work that goes after a task was waiting, by task id
  */
 public record NodeLoad(
         long version,
@@ -20,7 +21,8 @@ public record NodeLoad(
         long mostKeyBytes,
         DiskWatch.State disk,
         SortedMap<String, Replica> replicas,
-        SortedMap<Long, Double> taskCores) {
+        SortedMap<Long, Double> taskCores,
+        SortedMap<Long, Double> lowerShares) {
     private static final Codec<SortedMap<String, Replica>> REPLICAS = Codec.STRING.mapTo(new Codec<>(
             (out, replica) -> {
                 out.putVarint(replica.weight.work())
@@ -44,6 +46,7 @@ public record NodeLoad(
                 out.putVarint(load.mostKeyBytes).putVarint(load.disk.ordinal());
                 REPLICAS.write(out, load.replicas);
                 TASKS.write(out, load.taskCores);
+                TASKS.write(out, load.lowerShares);
             },
             in -> new NodeLoad(
                     in.getVarint(),
@@ -52,6 +55,7 @@ public record NodeLoad(
                     in.getVarint(),
                     DiskWatch.State.values()[in.getCount(DiskWatch.State.values().length - 1)],
                     REPLICAS.read(in),
+                    TASKS.read(in),
                     TASKS.read(in)));
 
     /**

@@ -10,8 +10,8 @@ public final class PartLoop extends WorkerLoop {
     private final BackgroundPace pace;
     private long restsUntilMs;
 
-    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask, BackgroundPace pace) {
-        super(worker, platform);
+    PartLoop(Platform platform, Worker worker, Work own, Map<Long, Long> nanosByTask, BackgroundPace pace) {
+        super(worker, platform, own);
         this.platform = platform;
         this.pace = pace;
         this.restsUntilMs = platform.clock().monotonicMs();

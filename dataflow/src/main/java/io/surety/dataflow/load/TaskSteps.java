@@ -19,19 +19,19 @@ final class TaskSteps {
     /** Callers give up and ask again, so their requests would pile up without end behind a higher priority. */
     private static final long OVERDUE_MS = 5_000;
 
-    private static final Comparator<Waiting> ORDER = Comparator.comparingInt(Waiting::priority)
+    private static final Comparator<Waiting> ORDER = Comparator.comparingLong(Waiting::priority)
             .reversed()
             .thenComparing(Waiting::urgency)
             .thenComparingLong(Waiting::number);
 
-    private record Waiting(Work work, int priority, Urgency urgency, long number, long sinceMs, Step step) {}
+    private record Waiting(Work work, long priority, Urgency urgency, long number, long sinceMs, Step step) {}
 
     private final NavigableSet<Waiting> live = new TreeSet<>(ORDER);
     private final NavigableSet<Waiting> loading = new TreeSet<>(ORDER);
     private final SequencedMap<Long, Waiting> promptByAge = new LinkedHashMap<>();
 
     /** When each priority is next due. It pays for its own steps and those of higher ones, and never for a lower one's. */
-    private final NavigableMap<Integer, Long> dueByPriority = new TreeMap<>();
+    private final NavigableMap<Long, Long> dueByPriority = new TreeMap<>();
 
     private Priorities priorities = Priorities.NONE;
     private long added;
@@ -58,16 +58,18 @@ final class TaskSteps {
 
     /** A task whose priority is raised must not go on waiting at its old one. */
     void follow(Priorities newer) {
-        boolean changed = !newer.equals(priorities);
         priorities = newer;
-        if (changed) {
-            reorder(live);
-            reorder(loading);
-        }
+        reorder(live);
+        reorder(loading);
     }
 
     boolean isEmpty() {
         return live.isEmpty() && loading.isEmpty();
+    }
+
+    /** The highest priority that has a step waiting, and else the lowest there is. */
+    long highest() {
+        return Math.max(highestOf(live), highestOf(loading));
     }
 
     /** When the next step is due, by the worker's count of its shares, which stands at {@code now}. */
@@ -75,8 +77,8 @@ final class TaskSteps {
         return dueOf(nextQueue().first().priority, now);
     }
 
-    /** Runs the next step, and puts its priority and the lower ones off by {@code price} times what that took. */
-    void runNext(long now, int price) {
+    /** Runs the next step, and puts its priority and the lower ones off by {@code price} times what that took, which it returns. */
+    long runNext(long now, int price) {
         Waiting next = nextQueue().removeFirst();
         promptByAge.remove(next.number);
         sinceLoading = switch (next.urgency) {
@@ -86,11 +88,16 @@ final class TaskSteps {
         };
         dueByPriority.values().removeIf(due -> due <= now);
         dueByPriority.put(next.priority, dueOf(next.priority, now));
-        long cost = price * next.step.run();
-        dueByPriority.headMap(next.priority, true).replaceAll((_, due) -> due + cost);
+        long nanos = next.step.run();
+        dueByPriority.headMap(next.priority, true).replaceAll((_, due) -> due + price * nanos);
+        return nanos;
     }
 
-    private long dueOf(int priority, long now) {
+    private static long highestOf(NavigableSet<Waiting> queue) {
+        return queue.isEmpty() ? Priorities.SPARE : queue.first().priority;
+    }
+
+    private long dueOf(long priority, long now) {
         var nearest = dueByPriority.ceilingEntry(priority);
         return nearest == null ? now : Math.max(now, nearest.getValue());
     }

@@ -13,12 +13,19 @@ import java.util.function.Supplier;
 /**
  * Decides what a worker loop does next. Only one turn is ever queued on the loop, so no step waits for a backlog of less
  * urgent ones. Ingest, tasks and upkeep share the time by start-time fair queueing: a step puts its kind off by its duration
- * times a price, and the kind that is due first goes next. Any loop may submit.
+ * times a price, and the kind that is due first goes next. Ingest is <em>outranked</em> while work of a higher priority
+ * waits, and then has only a small share. Any loop may submit.
  */
 final class Worker {
     // While all three have work, ingest gets 80% of the time, tasks 13% and upkeep 7%.
     private static final int TASK_PRICE = 6;
     private static final int UPKEEP_PRICE = 12;
+
+    /** Outranked ingest gets a tenth of the time, so that it goes on whatever the others cost. */
+    private static final int OUTRANKED_PRICE = 9;
+
+    /** A long step, as when the node was paused, must not make its replica pass for stuck afterwards. */
+    private static final long MOST_OWED_NANOS = 500_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -28,16 +35,19 @@ final class Worker {
     private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnQueued = new AtomicBoolean();
     private final AtomicLong busyMs = new AtomicLong();
-    private final Map<Integer, Long> probedAtMsByPriority = new ConcurrentHashMap<>();
+    private final Map<Long, Long> probedAtMsByPriority = new ConcurrentHashMap<>();
+    private final Demand demand = new Demand();
     private volatile long steppedAtMs;
 
     // Owned by the loop.
     private final Lanes parts = new Lanes();
     private final TaskSteps tasks = new TaskSteps();
     private final Lanes upkeep = new Lanes();
-    private final Lanes.Lane maintenance = new Lanes.Lane();
-    private final Lanes.Lane history = new Lanes.Lane();
-    private final Lanes.Lane overdueRequests = new Lanes.Lane();
+    private final Lanes.Lane maintenance = new Lanes.Lane(new Work.Spare());
+    private final Lanes.Lane history = new Lanes.Lane(new Work.Spare());
+    private final Lanes.Lane overdueRequests = new Lanes.Lane(new Work.Spare());
+    private Priorities followed = Priorities.NONE;
+    private long outrankedOwesNanos;
     private long now;
     private long partsDue;
     private long upkeepDue;
@@ -59,13 +69,17 @@ final class Worker {
         return busyMs;
     }
 
+    Demand demand() {
+        return demand;
+    }
+
     long sinceLastStepMs() {
         return clock.monotonicMs() - steppedAtMs;
     }
 
     /** How long it has left a probe of this work's priority waiting. Sends one if none waits. */
     long lagMs(Work work) {
-        int priority = priorities.get().of(work);
+        long priority = priorities.get().of(work);
         long nowMs = clock.monotonicMs();
         Long probedAtMs = probedAtMsByPriority.putIfAbsent(priority, nowMs);
         if (probedAtMs != null) {
@@ -117,7 +131,7 @@ final class Worker {
     }
 
     private void takeTurn() {
-        tasks.follow(priorities.get());
+        follow(priorities.get());
         for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
             enqueue.run();
         }
@@ -132,21 +146,47 @@ final class Worker {
         }
     }
 
+    private void follow(Priorities newer) {
+        if (!newer.equals(followed)) {
+            tasks.follow(newer);
+            parts.follow(newer);
+        }
+        followed = newer;
+    }
+
     private void runNext() {
-        long partsAt = parts.isEmpty() ? NEVER : Math.max(now, partsDue);
+        long highest = barriers > 0 ? parts.highest() : Math.max(parts.highest(), tasks.highest());
+        long nanos;
+        if (parts.hasAnyBelow(highest) && outrankedOwesNanos == 0) {
+            nanos = parts.runBelow(highest);
+            // Every task waits for a barrier, whatever the priority of its lane.
+            outrankedOwesNanos = Math.min(MOST_OWED_NANOS, barriers > 0 ? nanos : OUTRANKED_PRICE * nanos);
+        } else {
+            nanos = runByShares(!parts.isEmpty() && parts.highest() == highest);
+            outrankedOwesNanos = Math.max(0, outrankedOwesNanos - nanos);
+        }
+        demand.add(highest, nanos);
+    }
+
+    private long runByShares(boolean withIngest) {
+        long partsAt = withIngest ? Math.max(now, partsDue) : NEVER;
         long tasksAt = tasks.isEmpty() || barriers > 0 ? NEVER : tasks.due(now);
         long upkeepAt = upkeep.isEmpty() || barriers > 0 ? NEVER : Math.max(now, upkeepDue);
         long firstAt = Math.min(partsAt, Math.min(tasksAt, upkeepAt));
         if (firstAt == NEVER) {
-            return;
+            return 0;
         }
         now = firstAt;
+        long nanos;
         if (now == partsAt) {
-            partsDue = now + parts.runNext();
+            nanos = parts.runNext();
+            partsDue = now + nanos;
         } else if (now == tasksAt) {
-            tasks.runNext(now, TASK_PRICE);
+            nanos = tasks.runNext(now, TASK_PRICE);
         } else {
-            upkeepDue = now + UPKEEP_PRICE * upkeep.runNext();
+            nanos = upkeep.runNext();
+            upkeepDue = now + UPKEEP_PRICE * nanos;
         }
+        return nanos;
     }
 }

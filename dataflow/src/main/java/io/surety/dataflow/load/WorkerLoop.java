@@ -19,9 +19,10 @@ public sealed class WorkerLoop implements Loop permits PartLoop {
 
     private final Worker worker;
     private final Platform platform;
-    private final Lanes.Lane lane = new Lanes.Lane();
+    private final Lanes.Lane lane;
 
-    WorkerLoop(Worker worker, Platform platform) {
+    WorkerLoop(Worker worker, Platform platform, Work own) {
+        this.lane = new Lanes.Lane(own);
         this.worker = worker;
         this.platform = platform;
     }

@@ -20,7 +20,7 @@ class WorkerTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Platform platform = simulation.machine("n1").boot();
-    private Priorities priorities = new Priorities(Map.of(LOW, -1, MIDDLE, 0, HIGH, 1));
+    private Priorities priorities = new Priorities(Map.of(LOW, -1L, MIDDLE, 0L, HIGH, 1L));
     private final Worker worker = new Worker(platform.workerLoop(0), platform.clock(), () -> priorities);
     private final List<String> ran = new ArrayList<>();
 
@@ -40,7 +40,7 @@ class WorkerTest {
         worker.submit(LOW, Urgency.PROMPT, step("raised"));
         worker.submit(MIDDLE, Urgency.PROMPT, step("middle"));
         worker.submit(HIGH, Urgency.PROMPT, () -> {
-            priorities = new Priorities(Map.of(LOW, 5, MIDDLE, 0));
+            priorities = new Priorities(Map.of(LOW, 5L, MIDDLE, 0L));
             return 1;
         });
         simulation.runFor(100);
@@ -49,16 +49,16 @@ class WorkerTest {
 
     @Test
     void aQuietReplicaWaitsForNoBacklog() {
-        Lanes.Lane busy = new Lanes.Lane();
+        Lanes.Lane busy = new Lanes.Lane(HIGH);
         Collections.nCopies(100, step("busy")).forEach(step -> worker.submit(busy, step));
-        worker.submit(new Lanes.Lane(), step("quiet"));
+        worker.submit(new Lanes.Lane(HIGH), step("quiet"));
         simulation.runFor(100);
         assertThat(ran.indexOf("quiet")).isEqualTo(1);
     }
 
     @Test
     void ingestGetsMostOfTheTimeAndNothingGetsNone() {
-        Lanes.Lane lane = new Lanes.Lane();
+        Lanes.Lane lane = new Lanes.Lane(HIGH);
         for (int each = 0; each < 200; each++) {
             worker.submit(lane, step("ingest"));
             worker.submit(HIGH, Urgency.PROMPT, step("task"));
@@ -72,7 +72,7 @@ class WorkerTest {
 
     @Test
     void aHighPriorityDoesNotPayForTheTimeOfALowOne() {
-        Lanes.Lane lane = new Lanes.Lane();
+        Lanes.Lane lane = new Lanes.Lane(HIGH);
         Collections.nCopies(100, step("ingest")).forEach(step -> worker.submit(lane, step));
         worker.submit(LOW, Urgency.AWAITED, () -> {
             worker.submit(HIGH, Urgency.AWAITED, step("high"));
@@ -80,6 +80,21 @@ class WorkerTest {
         });
         simulation.runFor(100);
         assertThat(ran.indexOf("high")).isEqualTo(1);
+    }
+
+    @Test
+    void outrankedStreamsShareATenthOfTheTime() {
+        Lanes.Lane low = new Lanes.Lane(LOW);
+        Lanes.Lane middle = new Lanes.Lane(MIDDLE);
+        for (int each = 0; each < 200; each++) {
+            worker.submit(low, step("low"));
+            worker.submit(middle, step("middle"));
+            worker.submit(HIGH, Urgency.AWAITED, step("task"));
+        }
+        simulation.runFor(100);
+        assertThat(List.of("low", "middle", "task"))
+                .map(kind -> Collections.frequency(ran.subList(0, 200), kind))
+                .containsExactly(10, 10, 180);
     }
 
     @Test
@@ -92,7 +107,7 @@ class WorkerTest {
 
     @Test
     void nothingOvertakesABarrier() {
-        Lanes.Lane lane = new Lanes.Lane();
+        Lanes.Lane lane = new Lanes.Lane(HIGH);
         worker.submit(lane, step("deletion"));
         worker.submitBarrier(lane, step("start"));
         worker.submit(HIGH, Urgency.PROMPT, step("request"));
@@ -126,7 +141,7 @@ class WorkerTest {
     @Test
     void aLoopKeepsItsOrderWhenItsStepsChangeKind() {
         AtomicBoolean live = new AtomicBoolean();
-        Loop loop = new WorkerLoop(worker, platform).forWorkWhile(HIGH, live::get);
+        Loop loop = new WorkerLoop(worker, platform, HIGH).forWorkWhile(HIGH, live::get);
         loop.execute(() -> ran.add("first"));
         live.set(true);
         loop.execute(() -> ran.add("second"));

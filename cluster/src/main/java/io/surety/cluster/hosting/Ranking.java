@@ -1,0 +1,69 @@
+package io.surety.cluster.hosting;
+
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.load.Priorities;
+import io.surety.dataflow.load.Work;
+import io.surety.query.graph.Source;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives each piece of work the highest rank among the tasks that are made from it. */
+final class Ranking {
+    private final ClusterMap map;
+    private final Map<Work, Long> ranks = new HashMap<>();
+
+    private Ranking(ClusterMap map) {
+        this.map = map;
+    }
+
+    /** A stream that no task reads has the default priority. */
+    static Priorities of(ClusterMap map) {
+        Ranking ranking = new Ranking(map);
+        map.streams().forEach(ranking::rankTasksOf);
+        map.streams().forEach(stream -> ranking.ranks.putIfAbsent(new Work.Ingest(stream.id()), rankOn(stream, 0)));
+        return new Priorities(ranking.ranks);
+    }
+
+    private static long rankOn(StreamEntry stream, int priority) {
+        return Priorities.rank(priority, stream.definition().wallClock());
+    }
+
+    private void rankTasksOf(StreamEntry stream) {
+        List<TaskEntry> tasks = map.tasksOf(stream.id());
+        tasks.forEach(task -> raise(task, rankOn(stream, task.priority())));
+        tasks.stream().mapToLong(task -> rankOn(stream, task.priority())).max().ifPresent(highest -> {
+            raise(new Work.Ingest(stream.id()), highest);
+            new Graph(map).upstreamOf(Source.stream(stream.name())).forEach(source -> raise(source, highest));
+        });
+    }
+
+    private void raise(Source source, long rank) {
+        switch (source.kind()) {
+            case STREAM, TABLE, COUNTS ->
+                map.stream(source.name()).ifPresent(stream -> raise(new Work.Ingest(stream.id()), rank));
+            case VERTEX -> map.vertex(source.name()).ifPresent(vertex -> raise(new Work.Task(vertex.id()), rank));
+            case TASK, GLOBALS, ROWS -> map.task(source.name()).ifPresent(task -> raise(task, rank));
+        }
+    }
+
+    private void raise(TaskEntry task, long rank) {
+        raise(new Work.Task(task.id()), rank);
+        if (task.first() != null) {
+            StreamEntry stream = map.stream(task.streamId()).orElseThrow();
+            for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
+                long id = stream.countsOf(task, window.measure()).id();
+                raise(new Work.Counts(id), rank);
+                raise(new Work.Window(id, window.seconds(), window.isRankedBy(task)), rank);
+            }
+        }
+    }
+
+    private void raise(Work work, long rank) {
+        ranks.merge(work, rank, Math::max);
+    }
+}

@@ -1,0 +1,40 @@
+package io.surety.dataflow.load;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A worker's time, by the highest priority that had work waiting. Time in which only lower priorities had any is as good as
+ * idle to a higher one. Any loop may call.
+ */
+final class Demand {
+    private NavigableMap<Long, Long> nanosByPriority = new TreeMap<>();
+
+    /** Upkeep and spare work are done for tasks of any priority, so they count for all. */
+    synchronized void add(long priority, long nanos) {
+        nanosByPriority.merge(priority == Priorities.SPARE ? Long.MAX_VALUE : priority, nanos, Long::sum);
+    }
+
+    /** What was added since the last call. */
+    synchronized NavigableMap<Long, Long> take() {
+        NavigableMap<Long, Long> taken = nanosByPriority;
+        nanosByPriority = new TreeMap<>();
+        return taken;
+    }
+
+    /** By what share the busiest worker would be less busy without the priorities below one. */
+    static double shareBelow(long priority, List<NavigableMap<Long, Long>> workers) {
+        long all = mostFrom(Long.MIN_VALUE, workers);
+        return all == 0 ? 0 : 1 - (double) mostFrom(priority, workers) / all;
+    }
+
+    private static long mostFrom(long priority, List<NavigableMap<Long, Long>> workers) {
+        return workers.stream()
+                .mapToLong(worker -> worker.tailMap(priority).values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .max()
+                .orElse(0);
+    }
+}
