@@ -52,6 +52,8 @@ test("the chart shows the new task's value", () => see("#history figcaption", "x
 
 test("the rows are shown, though the column that they were sorted by is gone", () => see("#top td", /^60$/));
 
+test("its graph shows the stream that it reads", () => see("#graph td", "← stream s"));
+
 test("the share of kept results beside it is its own", async () => {
   await see("#record tr", /^m \(deleted\)\s*100%\s*5/);
   await see("#record tr", /^m\s*100%\s*5/);

@@ -123,6 +123,7 @@ public record ClusterStatus(
      *
      * @param cause why it is failing; null in the other states
      * @param id tells it from earlier tasks of its name
+     * @param inputs what it is made from, as a tree in reading order
      */
     public record TaskStatus(
             String name,
@@ -134,7 +135,8 @@ public record ClusterStatus(
             @Nullable String waitingFor,
             @Nullable Achieved recent,
             SortedMap<String, Long> results,
-            long id) {
+            long id,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Input> inputs) {
         /** As its root sees it, which is without its part of the record. */
         public TaskStatus(
                 String name,
@@ -145,14 +147,33 @@ public record ClusterStatus(
                 long lagSeconds,
                 @Nullable String waitingFor,
                 @Nullable Achieved recent) {
-            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>(), 0);
+            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>(), 0, List.of());
         }
 
         /** With how many results it has had of each {@link Outcome}. */
         public TaskStatus withResults(long taskId, SortedMap<String, Long> totals) {
-            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId);
+            return new TaskStatus(
+                    name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId, inputs);
+        }
+
+        public TaskStatus withInputs(List<Input> tree) {
+            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, results, id, tree);
         }
     }
+
+    /**
+     * A stream, table, vertex or task that a task is made from.
+     *
+     * @param depth it feeds the last input before it that is one less deep, or at 1 the task
+     * @param lagSeconds of a task, or roughly of a vertex
+     * @param task null for the other kinds
+     */
+    public record Input(
+            int depth,
+            String kind,
+            String name,
+            @Nullable Long lagSeconds,
+            @Nullable TaskStatus task) {}
 
     /** Something that the controller did, at a time in epoch milliseconds, and why. */
     public record Decision(long atMs, String action, String cause) {}

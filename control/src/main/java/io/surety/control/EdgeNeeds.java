@@ -17,11 +17,19 @@ import java.util.Map;
 
 /** What the edges of the graph still need of the feeds that they leave from, by one survey. */
 final class EdgeNeeds {
+    /** Before every slide, with room for a margin. */
+    private static final long EVERYTHING = Long.MIN_VALUE / 2;
+
     private final Map<FeedId, Long> afterByFeed = new HashMap<>();
 
     /** Called once the vertices' safe marks have moved. */
     EdgeNeeds(Draft draft, Survey survey) {
         ClusterMap map = draft.map();
+        // Histories are loaded one after another, and the first must still be there when the last clock starts.
+        map.vertices().stream()
+                .filter(vertex -> vertex.start() == null)
+                .flatMap(vertex -> new Graph(map).upstreamOf(vertex.vertex().asSource()).stream())
+                .forEach(source -> note(map.feedOf(source), EVERYTHING));
         for (StreamEntry stream : map.startedStreams()) {
             for (VertexEntry vertex : map.verticesBeside(stream.id())) {
                 long safe = draft.markOf(FeedId.vertex(vertex.id(), 0)).safe();

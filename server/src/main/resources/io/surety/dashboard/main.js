@@ -72,7 +72,7 @@ function showStatus() {
   document.querySelectorAll(".chosen").forEach((title) => (title.textContent = chosen?.name ?? ""));
   showStreams(status.streams);
   if (status.controller === null) show("tasks", note("Unknown while there is no controller."));
-  else showTasks(status.tasks, manifest, chosen);
+  else showTasks(status, manifest, chosen);
 }
 
 function showStale() {

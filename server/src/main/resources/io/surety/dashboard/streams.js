@@ -14,10 +14,13 @@ function held(stream) {
   return toned("warn", `${last - first + 1} s, the first until ${time(until * 1000)} at most: ${cause}`);
 }
 
+/** Derived streams are shown under the tasks that they serve. */
+const isDeclared = (stream) => !stream.name.startsWith("$");
+
 /** For the top of the page, since a backlog that comes after the deadline is refused. */
 export const holds = (streams) =>
   streams
-    .filter((stream) => stream.held)
+    .filter((stream) => stream.held && isDeclared(stream))
     .map(({ name, held: { first, last, until } }) => `Stream ${name} holds ${last - first + 1} s open for a backlog. The first closes by ${time(until * 1000)}.`);
 
 const COLUMNS = {
@@ -29,4 +32,4 @@ const COLUMNS = {
   "failed requests": (stream) => refused(stream.refused?.requests),
 };
 
-export const showStreams = (streams) => show("streams", tableOf(streams, COLUMNS, "No streams yet."));
+export const showStreams = (streams) => show("streams", tableOf(streams.filter(isDeclared), COLUMNS, "No streams yet."));

@@ -22,6 +22,7 @@ function terms(contract) {
   const fallback = [];
   if (contract.fallback?.rank_error > (contract.quality.rank_error ?? 0)) fallback.push(quality(contract.fallback.rank_error));
   if (contract.fallback?.min_coverage < 1) fallback.push(`coverage ${contract.fallback.min_coverage}`);
+  if (contract.fallback?.inherit) fallback.push("as its inputs");
   const promise = `${quality(contract.quality.rank_error)} within ${contract.ceiling}`;
   return [promise, toned("faint", fallback.length > 0 ? `\nor else ${fallback.join(", ")}` : "")];
 }
@@ -53,7 +54,20 @@ function cause(task) {
   return held ? `waits for ${task.waiting_for}` : (task.recent?.cause ?? "");
 }
 
-export function showTasks(tasks, manifest, chosen) {
+/** The tree of what a task reads. A late result waits for the deepest part that is behind. */
+function showInputs(inputs, streams) {
+  const held = (input) => input.kind !== "task" && streams.find((stream) => stream.name === input.name)?.held;
+  const columns = {
+    part: (input) => `${"\u2003".repeat(input.depth - 1)}← ${input.kind} ${input.name}`,
+    lag: ({ lag_seconds: lag }) => (lag === null ? "" : toned(lag > 1 ? "warn" : "good", lag > 1 ? `${lag} s behind` : "current")),
+    quality: ({ task }) => (task?.recent ? achievedQuality(task) : ""),
+    cause: (input) => (held(input) ? toned("warn", `holds seconds open: ${held(input).cause}`) : withLocalTimes(input.task ? cause(input.task) : "")),
+  };
+  show("graph", tableOf(inputs, columns, ""));
+}
+
+export function showTasks({ tasks, streams }, manifest, chosen) {
+  showInputs(chosen?.inputs ?? [], streams);
   const link = (task) => choosing({ task: task.name, by: null, order: null, key: null });
   const columns = {
     task: (task) => html("a", { href: link(task), "aria-current": task === chosen }, task.name),

@@ -113,7 +113,10 @@ public final class StatusReport {
                                                             answered.held().get(stream.name()))
                                                     .orElse(null)))
                                     .toList(),
-                            report.map(ControlCalls.Report::tasks).orElse(List.of()),
+                            TaskInputs.under(
+                                    report.map(ControlCalls.Report::tasks).orElse(List.of()),
+                                    state,
+                                    links.clock().nowMs()),
                             report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
                             state.map().decisions(),
                             links.platform().disk().freeBytes());
