@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.api.NodeAddress;
 import io.surety.control.ControlReplica;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Overload;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.mesh.ClusterClock;
@@ -114,10 +115,18 @@ final class Causes {
         String absence = interruptions
                 .absences()
                 .during((first - 1) * 1000, first * 1000 + stream.timetable().closesAfterMs(first), control.ledForMs());
+        String name = !stream.derived()
+                ? stream.name()
+                : new Graph(control.state().map())
+                        .streamsBehind(stream).stream()
+                                .filter(source ->
+                                        !source.derived() && control.held().heldLatelyFrom(source.id()) == first)
+                                .findFirst()
+                                .orElse(stream)
+                                .name();
         return absence == null
-                ? "outage: seconds of stream " + stream.name()
-                        + " were short of readings, and were held for their backlog"
-                : "outage: the cluster was interrupted (" + absence + "), so seconds of stream " + stream.name()
+                ? "outage: seconds of stream " + name + " were short of readings, and were held for their backlog"
+                : "outage: the cluster was interrupted (" + absence + "), so seconds of stream " + name
                         + " were held for their backlog";
     }
 

@@ -78,9 +78,15 @@ public final class Parcel {
         for (ReadingBatch batch : batches) {
             int[] rows = new int[batch.size()];
             int count = 0;
+            String[] texts = batch.strings(batch.schema().keyColumns().getFirst());
+            boolean wanted = false;
             for (int row = 0; row < rows.length; row++) {
+                // A text is dear to hash, and a home's plugs come one after another.
+                if (row == 0 || texts.length == 0 || !texts[row].equals(texts[row - 1])) {
+                    wanted = keys.contains(batch.hashOf(row));
+                }
                 rows[count] = row;
-                count += keys.contains(batch.hashOf(row)) ? 1 : 0;
+                count += wanted ? 1 : 0;
             }
             if (count > 0) {
                 kept.add(batch.select(Arrays.copyOf(rows, count)));

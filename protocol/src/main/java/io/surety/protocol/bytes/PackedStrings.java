@@ -18,7 +18,9 @@ public final class PackedStrings {
         Map<String, Integer> distinct = new LinkedHashMap<>();
         long[] indexes = new long[count];
         for (int i = 0; i < count; i++) {
-            indexes[i] = distinct.computeIfAbsent(values[i], _ -> distinct.size());
+            indexes[i] = i > 0 && values[i].equals(values[i - 1])
+                    ? indexes[i - 1]
+                    : distinct.computeIfAbsent(values[i], _ -> distinct.size());
         }
         out.putVarint(distinct.size());
         distinct.keySet().forEach(out::putString);
