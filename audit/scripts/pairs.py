@@ -20,13 +20,16 @@ PATHS = ["nodes joined", "replica moves", "splits"]
 
 def every_pair(stage: Stage, plan: Plan) -> None:
     """Each pair meets one kind of outage, and in four seeds in a row, every kind."""
+    end = time.time() + plan.seconds
     turns = list(enumerate(itertools.combinations(stage.nodes, 2), start=plan.seed))
     for turn, pair in stage.random.sample(turns, len(turns)):
         pairs.await_margin(stage, 2)
         pairs.strike(stage, pairs.OUTAGES[turn % len(pairs.OUTAGES)], list(pair))
+    _any_pairs_until(stage, end)
 
 
 def amid_changes(stage: Stage, plan: Plan) -> None:
+    end = time.time() + plan.seconds
     stage.recorder.add(Promised(PATHS))
     _survive(stage, 1)
     stage.inject(stop_beside_a_dead_node)
@@ -43,6 +46,7 @@ def amid_changes(stage: Stage, plan: Plan) -> None:
         pairs.await_margin(stage, 2)
         stage.inject(injection)
     pairs.await_margin(stage, 2)
+    _any_pairs_until(stage, end)
 
 
 def stop_beside_a_dead_node(stage: Stage) -> str:
@@ -67,6 +71,13 @@ def two_lost_for_good(stage: Stage) -> str:
     pairs.hold(stage, pair)
     shell(SURETY, "remove", _url_option(stage.others(*pair)), *(node.id for node in pair))
     return f"{names([stage.replace(node) for node in pair])} replace {names(pair)}"
+
+
+def _any_pairs_until(stage: Stage, end: float) -> None:
+    """The bulk load lasts this long, and gives its count only then."""
+    while time.time() < end:
+        pairs.await_margin(stage, 2)
+        pairs.strike(stage, stage.random.choice(pairs.OUTAGES), _any_pair(stage))
 
 
 def _restart(stage: Stage, node: Node, dead: Node) -> str:
