@@ -47,9 +47,19 @@ public final class Evaluator {
             case NOT -> not(first);
             case SORTABLE -> sortable(first);
             case IS_NULL -> isNull(first);
-            case CASE -> choose(Vector.allocate(call.type(), size), first, operands.get(1), last);
+            case CASE ->
+                isFilter(call, first, operands.get(1))
+                        ? operands.get(1).onlyWhere(first)
+                        : choose(Vector.allocate(call.type(), size), first, operands.get(1), last);
             case COALESCE -> choose(Vector.allocate(call.type(), size), isNull(first), last, first);
         };
+    }
+
+    /** A WHERE makes such a CASE of every measure. */
+    private static boolean isFilter(Call call, Vector condition, Vector then) {
+        return condition.allValues()
+                && then.allValues()
+                && call.operands().getLast().equals(Literal.ofNull(call.type()));
     }
 
     private Vector among(Vector values, Constants set) {

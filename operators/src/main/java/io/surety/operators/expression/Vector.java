@@ -134,6 +134,17 @@ public final class Vector {
         }
     }
 
+    /** These values, uncopied, with nulls where a condition is false. Every row of both must have a value. */
+    Vector onlyWhere(Vector condition) {
+        Vector result = new Vector(size, numbers, texts);
+        byte[] own = result.writableStates();
+        for (int row = 0; row < size; row++) {
+            long truth = condition.numbers[row];
+            own[row] = (byte) (NULL - ((truth | -truth) >>> 63));
+        }
+        return result;
+    }
+
     /** Makes this column null, or failed, wherever an operand is. */
     Vector inherit(Vector operand) {
         if (operand.states != null) {

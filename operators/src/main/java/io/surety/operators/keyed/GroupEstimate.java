@@ -1,6 +1,6 @@
 package io.surety.operators.keyed;
 
-import io.surety.operators.keyed.ordered.OrderedCounts;
+import io.surety.operators.keyed.aggregate.OrderedCounts;
 import io.surety.operators.keyed.threshold.Motion;
 import io.surety.operators.rows.ProjectionCheck;
 import io.surety.protocol.ColumnType;
@@ -108,7 +108,11 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                 case Stage.Regroup regroup -> {
                     return bytes
                             + (long) TREE_ENTRY_BYTES
-                                    * (1 + regroup.aggregates().size());
+                                    * (1
+                                            + regroup.aggregates().stream()
+                                                    .mapToInt(each ->
+                                                            each.kind() == WindowAggregate.Kind.QUANTILE ? 3 : 1)
+                                                    .sum());
                 }
             }
         }

@@ -12,13 +12,14 @@ import java.util.Objects;
 public final class RowMap {
     public static final int ABSENT = -1;
 
-    /** Looking at so many neighbouring rows costs less than the cache misses of one look-up by hash. */
-    private static final int NEARBY = 16;
+    /** Looking at the hashes of so many neighbouring rows costs less than the cache misses of one look-up by hash. */
+    private static final int NEARBY = 64;
 
     private final int keyCount;
     private final RowSlots rows = new RowSlots();
     private final Int2IntOpenHashMap firstWithHash = new Int2IntOpenHashMap();
     private final IntArrayList nextWithHash = new IntArrayList();
+    private final IntArrayList hashes = new IntArrayList();
     private final IntArrayList free = new IntArrayList();
     private int lastFound;
     private boolean inOrder;
@@ -38,6 +39,7 @@ public final class RowMap {
         return rows.heapBytes()
                 + HeapSize.ofHashTable(limit(), 2 * Integer.BYTES)
                 + HeapSize.of(nextWithHash)
+                + HeapSize.of(hashes)
                 + HeapSize.of(free);
     }
 
@@ -53,13 +55,15 @@ public final class RowMap {
     /** The number of the row with the same key, or {@link #ABSENT}. */
     public int find(Row row) {
         // A changed row leaves and enters in turn, and many changes often come in the order of their numbers.
-        for (int near = lastFound, last = lastFound + (inOrder ? NEARBY : 0); near <= last; near++) {
-            if (rows.has(near) && rows.startsLike(near, row, keyCount)) {
+        int hash = row.hashOfPrefix(keyCount);
+        int[] known = hashes.elements();
+        for (int near = lastFound, end = Math.min(limit(), lastFound + (inOrder ? NEARBY : 1)); near < end; near++) {
+            if (known[near] == hash && rows.has(near) && rows.startsLike(near, row, keyCount)) {
                 lastFound = near;
                 return near;
             }
         }
-        int number = firstWithHash.get(row.hashOfPrefix(keyCount));
+        int number = firstWithHash.get(hash);
         while (number != ABSENT && !rows.startsLike(number, row, keyCount)) {
             number = nextWithHash.getInt(number);
         }
@@ -73,10 +77,12 @@ public final class RowMap {
         if (free.isEmpty()) {
             free.add(limit());
             nextWithHash.add(ABSENT);
+            hashes.add(0);
         }
         int number = free.popInt();
         rows.set(number, row);
-        nextWithHash.set(number, firstWithHash.put(row.hashOfPrefix(keyCount), number));
+        hashes.set(number, row.hashOfPrefix(keyCount));
+        nextWithHash.set(number, firstWithHash.put(hashes.getInt(number), number));
         return number;
     }
 
@@ -116,7 +122,7 @@ public final class RowMap {
     }
 
     public void remove(int number) {
-        int hash = get(number).hashOfPrefix(keyCount);
+        int hash = hashes.getInt(number);
         int next = nextWithHash.getInt(number);
         int previous = firstWithHash.get(hash);
         if (previous != number) {

@@ -7,7 +7,9 @@ import java.util.Arrays;
  * All of each group's values. A few thousand are cheaper to go through now and then than to keep in order, so they wait in a
  * queue. A group with more has a tree, until it is empty again. See journal/per-key-quantiles.md.
  */
-final class GroupValues {
+public final class GroupValues {
+    public static final int LARGEST_CHUNK = 64;
+
     private static final int MOST_QUEUED = 8_192;
     private static final int WORK_PER_SELECTION = 300;
     private static final int SELECTED_PER_WORK = 4;
@@ -17,35 +19,35 @@ final class GroupValues {
     private final Selector selector = new Selector();
     private long[] totals = {};
 
-    GroupValues(int chunkSize) {
+    public GroupValues(int chunkSize) {
         queues = new ValueQueues(chunkSize);
     }
 
-    static int bytesPerGroup(int chunkSize) {
+    public static int bytesPerGroup(int chunkSize) {
         return Long.BYTES + ValueQueues.bytesPerGroup(chunkSize) + CountTrees.BYTES_PER_GROUP;
     }
 
-    void grow(int groupLimit) {
+    public void grow(int groupLimit) {
         queues.grow(groupLimit);
         trees.grow(groupLimit);
         totals = Arrays.copyOf(totals, groupLimit);
     }
 
-    long growingBytes() {
+    public long growingBytes() {
         return queues.growingBytes() + trees.growingBytes() + selector.heapBytes();
     }
 
-    long total(int group) {
+    public long total(int group) {
         return totals[group];
     }
 
-    boolean isQueueFull(int group) {
+    public boolean isQueueFull(int group) {
         // Groups that grow alike must not all move in one slide.
         return queues.size(group) >= MOST_QUEUED - group % (MOST_QUEUED / 4);
     }
 
     /** Takes each reading in its order. Its {@link #change} follows, perhaps netted with others. */
-    void pass(int group, long value, boolean entering) {
+    public void pass(int group, long value, boolean entering) {
         if (trees.has(group)) {
             return;
         }
@@ -56,7 +58,7 @@ final class GroupValues {
         }
     }
 
-    void change(int group, long value, long delta, Slice slice) {
+    public void change(int group, long value, long delta, Slice slice) {
         totals[group] += delta;
         if (trees.has(group)) {
             trees.add(group, value, delta, slice);
@@ -64,7 +66,7 @@ final class GroupValues {
     }
 
     /** No change may be outstanding for this, nor for those that follow. */
-    void moveToTree(int group, Slice slice) {
+    public void moveToTree(int group, Slice slice) {
         long[] values = readQueue(group);
         trees.plant(group);
         for (int i = 0; i < queues.size(group); i++) {
@@ -73,7 +75,7 @@ final class GroupValues {
         queues.clear(group);
     }
 
-    void emptied(int group, Slice slice) {
+    public void emptied(int group, Slice slice) {
         if (trees.has(group)) {
             trees.fell(group, slice);
         }

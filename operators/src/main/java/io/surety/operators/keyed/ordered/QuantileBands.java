@@ -8,7 +8,7 @@ import java.util.Arrays;
  * One quantile of every group. A reading moves its rank by at most one, so a few neighbouring values, with the counts
  * below and above them, answer for many slides. The bands lie side by side in one array, to be walked in order.
  */
-final class QuantileBands {
+public final class QuantileBands {
     /** A quantile that left its band is likely to keep going, so few values are kept behind it. */
     private static final int BEHIND = 4;
 
@@ -32,17 +32,17 @@ final class QuantileBands {
     /** Each band's ascending pairs of a value and its count. */
     private long[] cells = new long[0];
 
-    QuantileBands(Quantile quantile, GroupValues values, int capacity) {
+    public QuantileBands(Quantile quantile, GroupValues values, int capacity) {
         this.quantile = quantile;
         this.values = values;
         this.capacity = capacity;
     }
 
-    static int bytesPerGroup(int capacity) {
+    public static int bytesPerGroup(int capacity) {
         return (HEAD + 2 * capacity) * Long.BYTES;
     }
 
-    void grow(int groupLimit) {
+    public void grow(int groupLimit) {
         int before = heads.length;
         cells = Arrays.copyOf(cells, Math.multiplyExact(groupLimit, 2 * capacity));
         heads = Arrays.copyOf(heads, groupLimit * HEAD);
@@ -52,11 +52,11 @@ final class QuantileBands {
     }
 
     /** As of the last {@link #update}. */
-    long answer(int group) {
+    public long answer(int group) {
         return heads[group * HEAD + ANSWER];
     }
 
-    void add(int group, long value, long delta) {
+    public void add(int group, long value, long delta) {
         int head = group * HEAD;
         if (heads[head + SIZE] == LOST) {
             return;
@@ -90,7 +90,7 @@ final class QuantileBands {
     }
 
     /** Finds the quantile of a group that has readings, and says whether it differs from the last answer. */
-    boolean update(int group, Slice slice) {
+    public boolean update(int group, Slice slice) {
         int head = group * HEAD;
         int first = 2 * capacity * group;
         long total = values.total(group);

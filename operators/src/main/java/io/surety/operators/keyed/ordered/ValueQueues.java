@@ -9,8 +9,6 @@ import java.util.Arrays;
 
 /** Each group's values in the order that they came, packed a chunk at a time. Nothing is ever searched or sorted. */
 final class ValueQueues {
-    static final int LARGEST_CHUNK = 64;
-
     /** The newest values of so many groups are interleaved, so a slide writes whole cache lines. */
     private static final int NEIGHBOURS = 32;
 
@@ -23,9 +21,9 @@ final class ValueQueues {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final int chunkSize;
-    private final long[] chunk = new long[LARGEST_CHUNK];
+    private final long[] chunk = new long[GroupValues.LARGEST_CHUNK];
     private final long[] extremes = new long[2];
-    private final byte[] packed = new byte[HEAD + LARGEST_CHUNK * Long.BYTES + Kernels.SPARE_BYTES];
+    private final byte[] packed = new byte[HEAD + GroupValues.LARGEST_CHUNK * Long.BYTES + Kernels.SPARE_BYTES];
     private long[] newest = {};
     private int[] newestCounts = {};
     private int[] sizes = {};

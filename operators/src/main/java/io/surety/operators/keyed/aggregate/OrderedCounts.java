@@ -1,9 +1,8 @@
-package io.surety.operators.keyed.ordered;
+package io.surety.operators.keyed.aggregate;
 
 import io.surety.operators.Slice;
-import io.surety.operators.keyed.aggregate.Accumulator;
-import io.surety.operators.keyed.aggregate.GroupSet;
-import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.operators.keyed.ordered.GroupValues;
+import io.surety.operators.keyed.ordered.QuantileBands;
 import io.surety.query.plan.Quantile;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -50,7 +49,7 @@ public final class OrderedCounts implements Accumulator {
     /** Of chunks and bands. A longer window makes a band dearer to load, and its room matter less. */
     private static int widthFor(long windowSeconds) {
         return Math.clamp(
-                2 * Long.highestOneBit((long) Math.sqrt((double) windowSeconds)), 16, ValueQueues.LARGEST_CHUNK);
+                2 * Long.highestOneBit((long) Math.sqrt((double) windowSeconds)), 16, GroupValues.LARGEST_CHUNK);
     }
 
     /** Before any readings, asks for a quantile. The function gives it for a group that is not empty. */

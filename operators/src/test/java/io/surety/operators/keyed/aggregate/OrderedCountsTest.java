@@ -1,9 +1,8 @@
-package io.surety.operators.keyed.ordered;
+package io.surety.operators.keyed.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.operators.Slice;
-import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.query.plan.Quantile;
 import java.util.ArrayDeque;
 import java.util.Arrays;
