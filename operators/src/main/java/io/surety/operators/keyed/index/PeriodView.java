@@ -1,7 +1,8 @@
 package io.surety.operators.keyed.index;
 
 import io.surety.operators.keyed.aggregate.WindowReadings;
-import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One threshold's use of a period: its cursors, and whether the layers reach far enough around it. */
@@ -13,7 +14,7 @@ final class PeriodView {
 
     final Period period;
 
-    private final IdentityHashMap<Run, RunCursor> cursors = new IdentityHashMap<>(4);
+    private final Long2ObjectMap<RunCursor> cursorsByStart = new Long2ObjectOpenHashMap<>(4);
     private long cursorBytes;
     // How many margins the next layer reaches. It doubles, so a period's blocks are read a few times at most.
     private int reach = 2;
@@ -29,10 +30,12 @@ final class PeriodView {
     }
 
     RunCursor cursorOf(Run run) {
-        RunCursor cursor = cursors.get(run);
-        if (cursor == null) {
+        RunCursor cursor = cursorsByStart.get(run.address().start());
+        // A run may have been written where a lost one was.
+        if (cursor == null || !cursor.isIn(run)) {
+            cursorBytes -= cursor == null ? 0 : cursor.heapBytes();
             cursor = new RunCursor(run);
-            cursors.put(run, cursor);
+            cursorsByStart.put(run.address().start(), cursor);
             cursorBytes += cursor.heapBytes();
         }
         return cursor;

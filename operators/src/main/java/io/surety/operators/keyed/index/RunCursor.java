@@ -50,6 +50,10 @@ final class RunCursor {
         }
     }
 
+    boolean isIn(Run other) {
+        return run.equals(other);
+    }
+
     long heapBytes() {
         return OBJECT_BYTES + 2 * HeapSize.of(values);
     }
