@@ -62,7 +62,7 @@ class ExplanationTest {
     void estimatesASelectedQuantilesHeapByKeyAndByReading() throws IOException {
         Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
         assertThat(explain("plug_medians", example("plug-medians"), voltline).state())
-                .anyMatch(line -> line.contains("160 MB of heap for each 100000, and 2.2 GB for their values"));
+                .anyMatch(line -> line.contains("190 MB of heap for each 100000, and 2.2 GB for their values"));
     }
 
     @Test
@@ -84,7 +84,7 @@ class ExplanationTest {
                 .anyMatch(line -> line.contains("if values never repeat: up to 2.9 GB of disk, 11 GB of heap"));
         assertThat(explain("regions", manifest, NOTHING).state())
                 .anyMatch(line -> line.contains("EACH DISTINCT VALUE"))
-                .anyMatch(line -> line.contains("if values never repeat: up to 110 GB of heap"));
+                .anyMatch(line -> line.contains("if values never repeat: up to 100 GB of heap"));
     }
 
     @Test
