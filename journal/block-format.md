@@ -1,5 +1,7 @@
 # Blocks sorted by value, and one column codec
 
+Blocks have since become [tiles in key order](tiles.md). The codec still serves batches, counts and rows.
+
 ## The problem
 
 A closed slide is written once and read several times: to count its values, to enter and leave each keyed window, and
