@@ -1,25 +1,30 @@
 package io.surety.dataflow.load;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A worker's time, by the highest priority that had work waiting. Time in which only lower priorities had any is as good as
  * idle to a higher one. Any loop may call.
  */
 final class Demand {
-    private NavigableMap<Long, Long> nanosByPriority = new TreeMap<>();
+    private final Map<Long, Long> nanosByPriority = new ConcurrentHashMap<>();
 
     /** Upkeep and spare work are done for tasks of any priority, so they count for all. */
-    synchronized void add(long priority, long nanos) {
+    void add(long priority, long nanos) {
         nanosByPriority.merge(priority == Priorities.SPARE ? Long.MAX_VALUE : priority, nanos, Long::sum);
     }
 
     /** What was added since the last call. */
-    synchronized NavigableMap<Long, Long> take() {
-        NavigableMap<Long, Long> taken = nanosByPriority;
-        nanosByPriority = new TreeMap<>();
+    NavigableMap<Long, Long> take() {
+        NavigableMap<Long, Long> taken = new TreeMap<>();
+        for (long priority : List.copyOf(nanosByPriority.keySet())) {
+            taken.put(priority, Objects.requireNonNull(nanosByPriority.remove(priority)));
+        }
         return taken;
     }
 
