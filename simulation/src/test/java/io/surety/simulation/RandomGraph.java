@@ -122,6 +122,9 @@ final class RandomGraph {
             TableModel model = grid.tables.get(table.getKey());
             if (rows.labels.contains(model.keyColumn()) && Collections.disjoint(rows.labels, table.getValue())) {
                 boolean outer = random.nextBoolean();
+                if (outer && table.getKey().equals("homes") && random.nextBoolean()) {
+                    return withFusedHomes(rows, time);
+                }
                 return new Query(
                         "%s %s JOIN %s FOR SYSTEM_TIME AS OF x.%s USING (%s)"
                                 .formatted(rows.sql, outer ? "LEFT" : "", table.getKey(), time, model.keyColumn()),
@@ -133,6 +136,20 @@ final class RandomGraph {
         return rows;
     }
 
+    /** Both sides then have a home, which {@link #listed} allows for. */
+    private Query withFusedHomes(Query rows, String time) {
+        return new Query(
+                rows.sql + " LEFT JOIN homes FOR SYSTEM_TIME AS OF x." + time + " AS h ON x.home = h.home AND fuse > 0",
+                plus(rows.labels, TABLE_VALUES.get("homes")),
+                rows.keys,
+                rows.model.joinAsOf(
+                        grid.tables.get("homes"), true, row -> row.get("fuse") instanceof Long fuse && fuse > 0));
+    }
+
+    private static String listed(List<String> labels) {
+        return String.join(", ", plus(List.of("x.window_end"), labels)).replace("home", "x.home");
+    }
+
     private Query grouped(Query rows) {
         List<String> keys = new ArrayList<>(rows.labels);
         keys.removeIf(_ -> random.nextInt(5) < 2);
@@ -142,7 +159,7 @@ final class RandomGraph {
                 ? "AVG"
                 : pick(List.of("MIN", "MAX", "MEDIAN", "SUM"));
         String argument = ofDoubles.equals("AVG") ? "a" : "d";
-        String columns = String.join(", ", plus(List.of("x.window_end"), keys));
+        String columns = listed(keys);
         return new Query(
                 "SELECT %s, %s(a) AS a, %s(%s) AS d FROM %s GROUP BY %s"
                         .formatted(columns, function, ofDoubles, argument, rows.sql, columns),
@@ -244,8 +261,7 @@ final class RandomGraph {
     }
 
     private static Query selected(Query rows, String a, String clauses) {
-        return rows.as("SELECT %s, %s AS a, d FROM %s%s"
-                .formatted(String.join(", ", plus(List.of("x.window_end"), rows.labels)), a, rows.sql, clauses));
+        return rows.as("SELECT %s, %s AS a, d FROM %s%s".formatted(listed(rows.labels), a, rows.sql, clauses));
     }
 
     private static Map<String, Object> with(Map<String, Object> row, String column, Object value) {

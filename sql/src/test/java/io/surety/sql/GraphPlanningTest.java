@@ -32,6 +32,8 @@ class GraphPlanningTest {
             SELECT MEDIAN(load) AS m FROM $R AS r, homes $AT r.ts AS h WHERE r.plug = h.home AND feeder = 'a' GROUP BY window_end | TableJoin LOCAL BROADCAST (ts home feeder plug load)
             SELECT region, COUNT(*) AS n FROM $R AS r JOIN homes $AT ts AS h USING (home) JOIN feeders $AT ts AS f USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder), TableJoin BY_KEY BROADCAST (ts region)
             SELECT home, window_end FROM outliers_1h WHERE share > 0.5 | TaskRows BY_KEY (window_time home share has share)
+            SELECT home FROM outliers_1h AS a LEFT JOIN outliers_1h AS b USING (window_end, home) WHERE home > 3 | TaskRows BY_KEY (window_time home), KeyJoin BY_KEY BY_KEY (window_time home)
+            SELECT fuse FROM (SELECT window_end, home / 10 AS block FROM outliers_1h) AS o JOIN homes $AT o.window_end ON block = home | TaskRows BY_KEY (window_time home), TaskRows BY_KEY (window_time block_0 has block_0 home), TableJoin BY_KEY BY_KEY (window_time home fuse has fuse)
             SELECT fleet_median FROM fleet_24h | TaskRows BY_KEY (window_time present fleet_median has fleet_median)
             SELECT home FROM HOP(TABLE outliers_1h, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE) GROUP BY window_end, home HAVING MIN(share) > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT o.home, feeder FROM outliers_1h AS o LEFT JOIN homes $AT o.window_end AS h ON o.home = h.home | TaskRows BY_KEY (window_time home), TableJoin BY_KEY BY_KEY (window_time home feeder)

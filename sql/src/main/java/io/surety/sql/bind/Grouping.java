@@ -71,13 +71,26 @@ final class Grouping {
     private List<? extends Expression> columnsOf(Expression key, SqlNode place) {
         Origin origin = input.frame().origin();
         Cell cell = overReadings || input.source() instanceof Source.Rows ? origin.cellOf(key) : null;
-        if (overReadings && (cell == null || !cell.groupable())) {
+        if (overReadings && !(cell == null ? isMadeOfKeys(key, origin) : cell.groupable())) {
             throw new Refusal(
                     place,
                     "readings can be grouped only by window_end and the stream's key columns"
                             + (origin instanceof Origin.Ingested ? "" : ", or the columns of a table or a task"));
         }
         return cell == null ? List.of(key) : cell.inputs();
+    }
+
+    /** Such as a column that a LEFT JOIN's further condition makes null. */
+    private static boolean isMadeOfKeys(Expression key, Origin origin) {
+        List<Input> groupable = origin.cells().stream()
+                .filter(Cell::groupable)
+                .flatMap(cell -> cell.inputs().stream())
+                .toList();
+        return !(origin instanceof Origin.Ingested)
+                && !key.canFail()
+                && !key.readsSlide()
+                && !key.contains(part ->
+                        part instanceof Input && !part.type().equals(ColumnType.BOOLEAN) && !groupable.contains(part));
     }
 
     /** Binds what follows the grouping: the select list, HAVING and ORDER BY. */

@@ -69,7 +69,7 @@ final class Joins {
             throw new Refusal(join, "single readings can be joined only to a table; aggregate them first");
         }
         Lookup lookup = new Lookup(
-                relations.decided(swapped ? right : left), relations.decided(swapped ? left : right), outer, swapped);
+                decided(swapped ? right : left), relations.decided(swapped ? left : right, List.of()), outer, swapped);
         return finish(lookup, true);
     }
 
@@ -87,7 +87,21 @@ final class Joins {
         if (!isAggregated(left) && left.readsGlobals()) {
             throw new Refusal(join, "join the table before the global aggregates");
         }
-        return finish(new Lookup(isAggregated(left) ? relations.decided(left) : left, table, outer, false), false);
+        return finish(new Lookup(isAggregated(left) ? decided(left) : left, table, outer, false), false);
+    }
+
+    /** The side that looks the other up, with a column of its own for each that the join equates. */
+    private Scope decided(Scope side) {
+        Stream<SqlNode> equated = join.getCondition() instanceof SqlNodeList using
+                ? using.stream()
+                : conjuncts(where == null ? join.getCondition() : where, consumed).stream()
+                        .filter(part -> part.getKind() == SqlKind.EQUALS)
+                        .flatMap(part -> ((SqlCall) part).getOperandList().stream());
+        return relations.decided(
+                side,
+                equated.flatMap(node -> Stream.ofNullable(node instanceof SqlIdentifier name ? side.find(name) : null))
+                        .filter(Expression::readsInput)
+                        .toList());
     }
 
     private static boolean isAggregated(Scope side) {

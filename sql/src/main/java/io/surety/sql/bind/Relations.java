@@ -92,17 +92,23 @@ final class Relations {
     /**
      * Aggregated rows as some task's results. An inner task gives only their keys and aggregates. What is computed from
      * those is left to the reader, so that it can fail only where it is used.
+     *
+     * @param joinedOn columns that it must give even if they are computed
      */
-    Scope decided(Scope scope) {
+    Scope decided(Scope scope, List<Expression> joinedOn) {
         Relation rows = scope.relation();
-        if (rows.source() instanceof Source.Rows && !scope.readsGlobals()) {
+        if (rows.source() instanceof Source.Rows
+                && !scope.readsGlobals()
+                && joinedOn.stream().allMatch(column -> rows.frame().origin().cellOf(column) != null)) {
             return scope;
         }
         List<Expression> given =
                 new ArrayList<>(rows.keys().stream().map(Field::value).toList());
+        List<Expression> whole =
+                Stream.concat(given.stream(), joinedOn.stream()).toList();
         List<Field> columns = new ArrayList<>();
         for (Field field : scope.fields().toList()) {
-            var _ = replace(field.value(), given, leaf -> {
+            var _ = replace(field.value(), whole, leaf -> {
                 if (!given.contains(leaf)) {
                     given.add(leaf);
                     columns.add(new Field(field.name() + "_" + columns.size(), leaf));

@@ -3,7 +3,10 @@ package io.surety.sql.bind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -47,7 +50,7 @@ final class Respelling extends SqlShuttle {
         }
         SqlNode node = super.visit(call);
         if (node instanceof SqlSelect select && select.getFrom() instanceof SqlJoin join) {
-            qualifyWindowEnd(select, join);
+            qualifyShared(select, join);
         }
         return node instanceof SqlCall within && within.getKind() == SqlKind.WITHIN_GROUP ? percentile(within) : node;
     }
@@ -71,30 +74,43 @@ final class Respelling extends SqlShuttle {
                 SqlLiteral.createBoolean(item.descending(), place));
     }
 
-    /** The validator finds a USING column ambiguous in WHERE and HAVING. All are equal, so name the first. */
-    private static void qualifyWindowEnd(SqlSelect select, SqlJoin last) {
+    /** The validator finds a USING column ambiguous in WHERE and HAVING, so name a side that always has its value. */
+    private static void qualifyShared(SqlSelect select, SqlJoin last) {
+        Map<String, String> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         SqlJoin first = last;
-        while (first.getLeft() instanceof SqlJoin earlier) {
-            first = earlier;
+        for (; first.getLeft() instanceof SqlJoin earlier; first = earlier) {
+            String right = SqlValidatorUtil.alias(first.getRight());
+            if (right != null && first.getJoinType() == JoinType.INNER) {
+                sharedBy(first)
+                        .filter(column -> !column.equalsIgnoreCase("window_end"))
+                        .forEach(column -> tables.put(column, right));
+            }
         }
-        if (!first.isNatural() && first.getConditionType() != JoinConditionType.USING) {
-            return;
+        for (String column : sharedBy(first).toList()) {
+            if (SqlValidatorUtil.alias(first.getLeft()) == null) {
+                first.setLeft(SqlValidatorUtil.addAlias(first.getLeft(), "first table"));
+            }
+            tables.put(column, SqlValidatorUtil.alias(first.getLeft(), 0));
+            tables.put("window_end", tables.get(column));
         }
-        if (SqlValidatorUtil.alias(first.getLeft()) == null) {
-            first.setLeft(SqlValidatorUtil.addAlias(first.getLeft(), "first table"));
-        }
-        Qualifier qualifier = new Qualifier(SqlValidatorUtil.alias(first.getLeft(), 0));
+        Qualifier qualifier = new Qualifier(tables);
         select.setSelectList((SqlNodeList) select.getSelectList().accept(qualifier));
         select.setWhere(qualifier.apply(select.getWhere()));
         select.setGroupBy((SqlNodeList) qualifier.apply(select.getGroup()));
         select.setHaving(qualifier.apply(select.getHaving()));
     }
 
-    private static final class Qualifier extends SqlShuttle {
-        private final String table;
+    private static Stream<String> sharedBy(SqlJoin join) {
+        return join.getConditionType() == JoinConditionType.USING && join.getCondition() instanceof SqlNodeList using
+                ? using.stream().map(name -> ((SqlIdentifier) name).names.getLast())
+                : Stream.of("window_end").filter(_ -> join.isNatural());
+    }
 
-        Qualifier(String table) {
-            this.table = table;
+    private static final class Qualifier extends SqlShuttle {
+        private final Map<String, String> tablesByColumn;
+
+        Qualifier(Map<String, String> tablesByColumn) {
+            this.tablesByColumn = tablesByColumn;
         }
 
         @Nullable
@@ -104,8 +120,9 @@ final class Respelling extends SqlShuttle {
 
         @Override
         public SqlNode visit(SqlIdentifier name) {
-            return name.isSimple() && name.getSimple().equalsIgnoreCase("window_end")
-                    ? new SqlIdentifier(List.of(table, name.getSimple()), name.getParserPosition())
+            return name.isSimple() && tablesByColumn.containsKey(name.getSimple())
+                    ? new SqlIdentifier(
+                            List.of(tablesByColumn.get(name.getSimple()), name.getSimple()), name.getParserPosition())
                     : name;
         }
 

@@ -80,7 +80,7 @@ final class Windows {
 
     /** The rows of every result, each at its window's last millisecond. */
     private Relation asReadings(Relation input) {
-        Scope decided = relations.decided(Scope.of("", input));
+        Scope decided = relations.decided(Scope.of("", input), List.of());
         Relation rows = decided.relation().withFields(decided.fields().toList());
         Expression time = timeOf(rows.frame());
         Expression end = Relations.plusMs(time, 1);

@@ -44,7 +44,8 @@ final class DerivedKey {
     private void add(Source source) {
         switch (source) {
             case Source.Groups groups
-            when groups.input() instanceof Source.Readings -> grouped.addAll(indexesOf(groups.keys().stream()));
+            when groups.input() instanceof Source.Readings ->
+                grouped.addAll(indexesOf(groups.keys().stream().filter(Input.class::isInstance)));
             case Source.Groups groups
             when groups.input() instanceof Source.Rows rows -> {
                 // A number that is no key may change with every slide, and would then make new keys without end.

@@ -66,9 +66,12 @@ final class FlowBuilder {
 
     private Lowered window(Source.Readings readings, Source.Groups groups, Wanted asked) {
         List<Expression> keys = groups.keys().stream()
-                .sorted(Comparator.comparingInt(this::keyPosition))
+                .sorted(Comparator.<Expression, Boolean>comparing(key -> keyPosition(key) < 0)
+                        .thenComparingInt(this::keyPosition))
                 .toList();
-        boolean local = keys.stream().anyMatch(this::isPartitionKey);
+        int keyCount = (int) keys.stream().filter(key -> keyPosition(key) >= 0).count();
+        // Computed keys are value groups, which are always merged.
+        boolean local = keyCount == keys.size() && keys.stream().anyMatch(this::isPartitionKey);
         List<WindowAggregate> all = new ArrayList<>(groups.aggregates());
         Wanted wanted = local ? new QuantileComparisons(keys.size(), all, onlyAtReader).rewrite(asked) : asked;
         List<Expression> columns = new ArrayList<>();
@@ -80,7 +83,6 @@ final class FlowBuilder {
 
         // Key columns are grouped by id, with no lookup for each reading, but only in the order of the stream's key.
         List<Expression> groupedBy = concat(keys, parts.valueGroups());
-        int keyCount = keys.size();
         while (keyCount < groupedBy.size()
                 && keyPosition(groupedBy.get(keyCount))
                         > (keyCount == 0 ? -1 : keyPosition(groupedBy.get(keyCount - 1)))) {
