@@ -66,3 +66,4 @@ Each was read by someone who had not written it, and accepted.
 | --- | --- |
 | `ThinSecondsAreHeld` needs the whole stream to be thin too | `below` is now a share of the fleet, and a partition with 3% of it cannot make a second short. |
 | [`OnlyShortSecondsAreHeld` and the cold start's test](held-up-readings.md) | The reader noted that the first now excuses a fault on any node, and not only the leader's. |
+| `FullHeapTest` fills up to two steps further until it is refused | A log could be compacted just before its last step, which then fitted. It asserts the same. |

@@ -133,11 +133,20 @@ public final class RecentCounts {
                 .limit(minute.length - 1L - minute.length / SECONDS_A_FAULT)
                 .map(fall -> fall * fall)
                 .sum();
-        Arrays.sort(minute);
-        double median = (double) minute[minute.length / 2];
-        double least = share * median - Math.max(3 * Math.sqrt(median), 10 * Math.sqrt(squares / minute.length));
-        // If the last second has closed with as few, or more than faults explain, the fleet is no longer what it was.
-        return count < least && counts[counts.length - 1] >= least && minute[minute.length / SECONDS_A_FAULT] >= least;
+        double median = (double) Arrays.stream(minute).sorted().toArray()[minute.length / 2];
+        double chance = Math.max(3 * Math.sqrt(median), 10 * Math.sqrt(squares / minute.length));
+        double least = share * median - chance;
+        return count < least && !hasFallenTo(Math.min(least, count + chance * Math.sqrt(count / median)), minute);
+    }
+
+    /** If the last second has closed with so few, or more than faults explain, the fleet is no longer what it was. */
+    private static boolean hasFallenTo(double few, long[] minute) {
+        return minute[minute.length - 1] <= few
+                || Arrays.stream(minute)
+                                .dropWhile(count -> count <= few)
+                                .filter(count -> count <= few)
+                                .count()
+                        > minute.length / SECONDS_A_FAULT;
     }
 
     /** Whether a count is under any that {@link #isFarUnder} starts from. */

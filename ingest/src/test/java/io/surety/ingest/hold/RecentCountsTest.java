@@ -31,6 +31,15 @@ class RecentCountsTest {
         assertThat(before.isFarUnder(9_500, 0.95, HoldRule.FLEET)).isFalse();
     }
 
+    @Test
+    void aFleetsThinFirstSecondsAreNoPrecedentButLaterOnesAre() {
+        RecentCounts begun = RecentCounts.before(22, second -> second < 0 ? 0 : second < 5 ? 1 : 43);
+        RecentCounts uneven = RecentCounts.before(60, second -> second >= 30 && second < 37 ? 12 : 43);
+        assertThat(begun.isSuddenFall(12, 0.95)).isTrue();
+        assertThat(uneven.isSuddenFall(12, 0.95)).isFalse();
+        assertThat(uneven.isSuddenFall(1, 0.95)).isTrue();
+    }
+
     /** Of 200,000 seconds. */
     private static long shortByChance() {
         Random random = new Random(3);
