@@ -22,6 +22,7 @@ final class Defaults {
     private @Nullable JsonPointer unsent;
     private @Nullable JsonNode original;
     private boolean lacksNothing;
+    private boolean inDoubt;
 
     Defaults(SinkRecord record, boolean nullsAreKept) {
         this.record = record;
@@ -55,8 +56,14 @@ final class Defaults {
         boolean sent = lacksNothing || isPresent(original.at(field));
         if (!sent) {
             unsent = field;
+            inDoubt |= original.at(field).isMissingNode();
         }
         return sent;
+    }
+
+    /** Whether some value was taken for a null that the record does not show, as it would not if a transform had moved it. */
+    boolean inDoubt() {
+        return inDoubt;
     }
 
     /** To follow a refusal's detail. Empty unless some value was taken for a null. */

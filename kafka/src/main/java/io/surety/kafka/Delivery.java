@@ -236,6 +236,10 @@ final class Delivery {
             Defaults defaults = new Defaults(records.get(index), form.nullsAreKept());
             RecordText text = RecordText.of(records.get(index).value(), form.format(), defaults);
             bytes += text.bytes().length;
+            if (readings.schema().ofTable() && defaults.inDoubt()) {
+                refuse(index, "invalid: a value may or may not be null" + defaults.remark());
+                return;
+            }
             Chunk chunk = TextReader.ofMessage(text.format(), text.bytes(), readings.schema())
                     .read(Integer.MAX_VALUE);
             if (chunk.rows() == 0) {

@@ -123,6 +123,46 @@ class SinkIT {
     }
 
     @Test
+    void aTableTakesTextsNullsAndDeletionsButNoValueInDoubt() throws Exception {
+        String value = """
+                {"schema": {"type": "struct", "fields": [{"field": "since", "type": "double"}, {"field": "home", "type": "int64"},
+                  {"field": "feeder", "type": "string", "optional": true, "default": "main"}, {"field": "fuse", "type": "int64", "optional": true}]},
+                 "payload": {"since": 1800000000.%d, "home": %d, %s}}""";
+        List<String> values = List.of(
+                value.formatted(0, 1, "\"fuse\": 9"),
+                value.formatted(0, 2, "\"feeder\": \"north\""),
+                value.formatted(0, 3, "\"feeder\": null, \"fuse\": 16"),
+                value.formatted(0, 4, "\"feeder\": \"main\""),
+                value.formatted(5, 4, "\"feeder\": null"));
+        cluster.apply("""
+                streams:
+                  used: {columns: {ts: TIMESTAMP, home: BIGINT}, time: ts, key: [home], lateness: 1s, clock: manual, partitions: 1}
+                tables:
+                  homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR, fuse: BIGINT}, time: since, key: [home], lateness: 1s, clock: manual, partitions: 1}
+                tasks:
+                  homes_total:
+                    sql: |
+                      SELECT SUM(home) AS homes, COUNT(feeder) AS fed, SUM(fuse) AS fuses
+                      FROM TUMBLE(TABLE used, DESCRIPTOR(ts), INTERVAL '1' SECOND) JOIN homes FOR SYSTEM_TIME AS OF ts USING (home) GROUP BY window_end
+                    contract: {ceiling: 6s}
+                """, false);
+        cluster.advanceClock("homes", SECOND * 1000);
+        cluster.advanceClock("used", SECOND * 1000);
+        cluster.post(
+                "/v1/streams/used/readings", "text/csv", "ts,home\nT,1\nT,2\nT,3\nT,4\n".replace("T", "1800000000.9"));
+        cluster.advanceClock("used", (SECOND + 5) * 1000);
+        createTopic("homes");
+        createTopic("homes-refused");
+        send("homes", null, values);
+        Map<String, String> settings = settings("homes");
+        settings.remove("value.converter");
+        create("homes", settings);
+
+        assertThat(totalOnceCommitted("homes", 5)).isEqualTo("[[5,1,16]]");
+        assertThat(letters("homes", 1)).extracting(ConsumerRecord::value).containsOnly(values.getFirst());
+    }
+
+    @Test
     void theDeadLetterOfAnOldRecordIsNew() throws Exception {
         long beganMs = System.currentTimeMillis();
         long oldMs = beganMs - Duration.ofDays(30).toMillis();
