@@ -33,7 +33,7 @@ These were reasoned, and not built.
 
 ## Limits
 
-An HTTP body that is refused unread names no seconds, and neither does what an MQTT device or an older Java client has yet to send. Those depend on the batches that a node does see, and on rhythms once there are any.
+What a port refuses unread [holds every second](unread-readings.md). What an MQTT device or an older Java client has yet to send names none. That depends on the batches that a node does see, and on rhythms once there are any.
 
 ## A check that was wrong
 

@@ -295,6 +295,7 @@ class HttpTest {
                 send(READINGS + " HTTP/1.0\r\n" + CSV + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
         asked.get();
         assertThat(call(READINGS, body, CSV)).contains(" 429 ", "retry-after: 1");
+        assertThat(gateway.awaitedStreams).hasSize(1);
         judging.complete(null);
         assertThat(rest(first)).contains("\"saved\":1");
         assertThat(call(READINGS, body, CSV)).contains("\"duplicate\":1");
