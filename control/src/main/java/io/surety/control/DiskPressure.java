@@ -3,16 +3,19 @@ package io.surety.control;
 import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.query.graph.Source;
+import io.surety.query.manifest.Upstream;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what a task that is far behind keeps on disk. It is promised every slide, so its input cannot go. Instead its
- * stream takes no readings while any node that holds that input is nearly full.
+ * Bounds what a task that is far behind keeps on disk. It is promised every slide, so its input cannot go. Instead the
+ * streams that it is made from take no readings while any node that holds that input is nearly full.
  */
 final class DiskPressure {
     /** A task that is less behind holds little more than a running one does. */
@@ -35,17 +38,30 @@ final class DiskPressure {
     }
 
     private static @Nullable String causeFor(Draft draft, Survey survey, StreamEntry stream) {
-        List<String> low = hostsOf(stream).filter(survey::diskIsLow).distinct().toList();
-        if (low.isEmpty()) {
+        ClusterMap map = draft.map();
+        if (stream.derived()
+                || stream.schema().ofTable()
+                || map.nodes().stream().map(NodeAddress::id).noneMatch(survey::diskIsLow)) {
             return null;
         }
         long closed = survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.currentPartitions());
-        return draft.map().tasksOf(stream.id()).stream()
-                .filter(task -> task.resultAfter(doneThrough(draft, task)) + FAR_BEHIND_SLIDES < closed)
-                .findFirst()
-                .map(task -> "task " + task.name() + " is far behind, and its input fills the disk of "
-                        + NodeAddress.named(low.stream()) + "; make room, let the task run, or delete it")
-                .orElse(null);
+        Graph graph = new Graph(map);
+        for (TaskEntry task : graph.readersOf(Source.stream(stream.name()))) {
+            StreamEntry read = map.stream(task.streamId()).orElseThrow();
+            List<String> low = Stream.concat(Stream.of(read), graph.streamsBehind(read).stream())
+                    .flatMap(DiskPressure::hostsOf)
+                    .filter(survey::diskIsLow)
+                    .distinct()
+                    .toList();
+            if (!low.isEmpty()
+                    && task.first() != null
+                    && !Upstream.isInner(task.name())
+                    && task.resultAfter(doneThrough(draft, task)) + FAR_BEHIND_SLIDES < closed) {
+                return "task " + task.name() + " is far behind, and its input fills the disk of "
+                        + NodeAddress.named(low.stream()) + "; make room, let the task run, or delete it";
+            }
+        }
+        return null;
     }
 
     /** Rows are input too until they are safe. */

@@ -7,6 +7,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.Gateway;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.Json;
 import io.surety.query.graph.Edge;
 import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Vertex;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The same query over a stream, and over that stream shuffled by plug and then by home again. Both must agree. */
 class DerivedStreamTest {
@@ -112,19 +114,23 @@ class DerivedStreamTest {
     }
 
     @Test
-    void aSlideLargerThanALogEntryAndAJumpOfYearsPassUnderAManualClock() {
+    void aSlideLargerThanAMessageAndAJumpOfYearsPassUnderAManualClock() {
         long past = homes.now() - 100_000_000;
         homes.apply(", clock: manual, partitions: 1", Homes.task("plain", QUERY, ""));
         apply(shuffled("shuffled"));
         setClock(past);
-        homes.send(past * 1000, 0, 60_000, (_, _) -> homes.simulation.random().nextLong() >> 4);
-        homes.send(
-                past * 1000 + 1, 0, 60_000, (_, _) -> homes.simulation.random().nextLong() >> 4);
-        homes.run(2);
+        for (int ms = 0; ms < 110; ms++) {
+            homes.send(
+                    past * 1000 + ms,
+                    0,
+                    10_000,
+                    (_, _) -> homes.simulation.random().nextLong() >> 8);
+            homes.simulation.runFor(200);
+        }
         setClock(homes.now() - 5);
 
         assertThat(agreed(past + 1, past + 1).getFirst().get("slide_readings").asLong())
-                .isEqualTo(240_000);
+                .isEqualTo(2_200_000);
 
         homes.apply(", partitions: 1", Homes.task("plain", QUERY, ""));
         homes.keepSending();
@@ -192,19 +198,44 @@ class DerivedStreamTest {
     }
 
     @Test
-void aQuantileByALaterKeyColumnIsFoundAtThePartitionsOfAShuffle() {
-homes.loads = (home, plug) -> 1_000 * plug + home;
-homes.apply("", Homes.task("medians", "SELECT plug, MEDIAN(load) AS m FROM HOP GROUP BY window_end, plug", ""));
-homes.keepSending();
-homes.run(20);
+    void aQuantileByALaterKeyColumnIsFoundAtThePartitionsOfAShuffle() {
+        homes.loads = (home, plug) -> 1_000 * plug + home;
+        homes.apply("", Homes.task("medians", "SELECT plug, MEDIAN(load) AS m FROM HOP GROUP BY window_end, plug", ""));
+        homes.keepSending();
+        homes.run(20);
 
-TaskDefinition task = homes.simulation.await(homes.cluster.gateway(0).manifest()).tasks().getFirst();
-assertThat(task.plan().gathersAcrossPartitions()).isFalse();
-assertThat(homes.results("medians", homes.now() - 15, homes.now() - 5)).allSatisfy(result ->
-assertThat(result.get("rows")).map(JsonNode::toString).containsExactlyInAnyOrder("[0,29]", "[1,1029]"));
-}
+        TaskDefinition task = homes.simulation
+                .await(homes.cluster.gateway(0).manifest())
+                .tasks()
+                .getFirst();
+        assertThat(task.plan().gathersAcrossPartitions()).isFalse();
+        assertThat(homes.results("medians", homes.now() - 15, homes.now() - 5))
+                .allSatisfy(result -> assertThat(result.get("rows"))
+                        .map(JsonNode::toString)
+                        .containsExactlyInAnyOrder("[0,29]", "[1,1029]"));
+    }
 
-@Test void aCycleIsRefused() {
+    @Test
+    void aStuckTaskPausesTheStreamThatItsOwnIsMadeFrom() {
+        IntStream.range(0, 5).forEach(node -> homes.cluster.machine(node).expectDefects());
+        homes.apply("", Homes.task("plain", QUERY, ""));
+        ObjectNode damaged = Json.MAPPER.valueToTree(shuffled("stuck"));
+        ((ObjectNode) damaged.at("/upstream/vertices/0/spec/output/columns/3")).put("name", "unknown");
+        apply(Json.MAPPER.treeToValue(damaged, TaskDefinition.class));
+        homes.keepSending();
+        homes.run(80);
+        assertThat(homes.status("stuck").cause()).contains("internal error in the rows of $out");
+        assertThat(homes.status("plain").state()).isEqualTo("running");
+
+        homes.cluster.machine(2).disk().fill(StuckTaskTest.DISK_RESERVE_BYTES + 50_000);
+        homes.run(15);
+        assertThat(homes.cluster.status(0).decisions())
+                .anyMatch(decision -> decision.action().equals("paused saving to readings")
+                        && decision.cause().startsWith("task stuck is far behind"));
+    }
+
+    @Test
+    void aCycleIsRefused() {
         homes.apply("", Homes.task("plain", QUERY, ""));
         assertThatThrownBy(() -> apply(shuffled("ring", "$by_home"))).hasMessageContaining("cannot read itself");
         assertThat(homes.cluster.status(0).streams()).hasSize(1);

@@ -193,10 +193,12 @@ class OperatorHostTest {
         }
 
         @Override
-public long closedThrough() { return closed; }
+        public long closedThrough() {
+            return closed;
+        }
 
-@Override
-public Inlet open(int edge, Start start, Runnable onInput) {
+        @Override
+        public Inlet open(int edge, Start start, Runnable onInput) {
             return new PulledInlet(loop, this, onInput);
         }
 

@@ -136,7 +136,8 @@ final class Vertices {
         Vertex before = joined.left() instanceof Origin.Ingested ? null : vertexOf(joined.left(), left, 1, keptKey);
         String beside =
                 before == null ? ((Origin.Ingested) joined.left()).stream().name() : before.beside();
-        Edge first = before == null ? Edge.local(beside) : new Edge(before.asSource(), Routing.BY_KEY, History.NONE);
+        Routing fromBefore = hasIngested(joined) ? Routing.LOCAL : Routing.BY_KEY;
+        Edge first = before == null ? Edge.local(beside) : new Edge(before.asSource(), fromBefore, History.NONE);
         if (joined.right() instanceof Origin.Table(StreamDefinition table)) {
             return add(
                     "table_join",
