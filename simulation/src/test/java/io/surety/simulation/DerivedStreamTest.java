@@ -218,7 +218,7 @@ class DerivedStreamTest {
     @Test
     void aStuckTaskPausesTheStreamThatItsOwnIsMadeFrom() {
         IntStream.range(0, 5).forEach(node -> homes.cluster.machine(node).expectDefects());
-        homes.apply("", Homes.task("plain", QUERY, ""));
+        homes.apply(", partitions: 2", Homes.task("plain", QUERY, ""));
         ObjectNode damaged = Json.MAPPER.valueToTree(shuffled("stuck"));
         ((ObjectNode) damaged.at("/upstream/vertices/0/spec/output/columns/3")).put("name", "unknown");
         apply(Json.MAPPER.treeToValue(damaged, TaskDefinition.class));
@@ -227,11 +227,41 @@ class DerivedStreamTest {
         assertThat(homes.status("stuck").cause()).contains("internal error in the rows of $out");
         assertThat(homes.status("plain").state()).isEqualTo("running");
 
-        homes.cluster.machine(2).disk().fill(StuckTaskTest.DISK_RESERVE_BYTES + 50_000);
+        homes.cluster.machine(2).disk().fill(200 << 20);
         homes.run(15);
         assertThat(homes.cluster.status(0).decisions())
                 .anyMatch(decision -> decision.action().equals("paused saving to readings")
                         && decision.cause().startsWith("task stuck is far behind"));
+    }
+
+    /** The tables are empty, so the joins change nothing. */
+    @Test
+    void aVertexReadsItsNeighbourThroughALostDiskAndASplit() {
+        String sums = "SELECT r.home, SUM(load) AS s FROM HOP AS r %s GROUP BY window_end, r.home";
+        String plain = Homes.task("plain", sums.formatted(""), "");
+        String joins =
+                "LEFT JOIN a FOR SYSTEM_TIME AS OF r.ts ON r.home = a.k LEFT JOIN b FOR SYSTEM_TIME AS OF r.ts ON a.v = b.k";
+        String table =
+                "{columns: {since: TIMESTAMP, k: BIGINT, v: BIGINT}, time: since, key: [k], lateness: 3s, partitions: 1}";
+        homes.apply(
+                ", partitions: 2",
+                plain,
+                Homes.task("shuffled", sums.formatted(joins), "") + "\ntables: {a: " + table + ", b: " + table + "}");
+        homes.keepSending();
+        long first = homes.now() + 1;
+        homes.run(5);
+        homes.cluster.machine(1).powerLoss();
+        homes.cluster.machine(1).disk().wipe();
+        homes.run(5);
+        homes.cluster.restart(1);
+        homes.cluster.awaitServing();
+        homes.apply(", partitions: 3", plain);
+        homes.run(40);
+
+        assertThat(homes.stream().partitions())
+                .filteredOn(partition -> partition.state().equals("current"))
+                .hasSize(3);
+        assertThat(agreed(first)).noneMatch(DerivedStreamTest::isDelayed);
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** What a task that cannot go on costs the rest. Each case has a twin in which the task does go on. */
 class StuckTaskTest {
     private static final long START = 1_700_000_000;
-    static final long DISK_RESERVE_BYTES = 256 << 20;
+    private static final long DISK_RESERVE_BYTES = 256 << 20;
 
     @Test
     void aShortBudgetAloneHoldsUpNoTask() {

@@ -30,7 +30,7 @@ class GraphPlanningTest {
             SELECT feeder, SUM(load) AS s FROM $R AS r JOIN homes $AT r.ts AS h ON r.home = h.home GROUP BY window_end, feeder | TableJoin LOCAL BY_KEY (ts feeder load)
             SELECT home, fuse, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT r.ts USING (home) GROUP BY window_end, home, fuse | TableJoin LOCAL BY_KEY (ts home fuse has fuse)
             SELECT MEDIAN(load) AS m FROM $R AS r, homes $AT r.ts AS h WHERE r.plug = h.home AND feeder = 'a' GROUP BY window_end | TableJoin LOCAL BROADCAST (ts home feeder plug load)
-            SELECT region, COUNT(*) AS n FROM $R AS r JOIN homes $AT ts AS h USING (home) JOIN feeders $AT ts AS f USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder), TableJoin BY_KEY BROADCAST (ts region)
+            SELECT region, COUNT(*) AS n FROM $R AS r JOIN homes $AT ts AS h USING (home) JOIN feeders $AT ts AS f USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder), TableJoin LOCAL BROADCAST (ts region)
             SELECT home, window_end FROM outliers_1h WHERE share > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT home FROM outliers_1h AS a LEFT JOIN outliers_1h AS b USING (window_end, home) WHERE home > 3 | TaskRows BY_KEY (window_time home), KeyJoin BY_KEY BY_KEY (window_time home)
             SELECT fuse FROM (SELECT window_end, home / 10 AS block FROM outliers_1h) AS o JOIN homes $AT o.window_end ON block = home | TaskRows BY_KEY (window_time home), TaskRows BY_KEY (window_time block_0 has block_0 home), TableJoin BY_KEY BY_KEY (window_time home fuse has fuse)
