@@ -11,6 +11,10 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
+import io.surety.query.manifest.Contract;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -117,7 +121,7 @@ class SmallHeapTest {
         createMeters("");
         String sql = "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region";
         addTask("cheap", sql);
-        apply("tasks: {dear: {sql: \"%s\", contract: {ceiling: 4s, priority: 1}}}".formatted(sql.formatted(HOUR)));
+        addTask("dear", sql, 1);
         for (int second = 0; second < 10; second++) {
             advanceTo(second);
             assertThat(send(second, 6_000, row -> row)).isEqualTo(6_000);
@@ -419,7 +423,24 @@ class SmallHeapTest {
     }
 
     private void addTask(String name, String sql) {
-        apply("tasks: {%s: {sql: \"%s\", contract: {ceiling: 4s}}}".formatted(name, sql.formatted(HOUR)));
+        addTask(name, sql, 0);
+    }
+
+    /** With no shuffle, as earlier releases stored it. A median by region then takes far more heap, and merges rows. */
+    private void addTask(String name, String sql, int priority) {
+        StreamDefinition meters = live.simulation.await(gateway().manifest()).streams().stream()
+                .filter(stream -> stream.name().equals("meters"))
+                .findFirst()
+                .orElseThrow();
+        String query = sql.formatted(HOUR);
+        TaskDefinition task = new TaskDefinition(
+                name,
+                query,
+                new Contract(0, 4_000, null, priority),
+                3_600_000,
+                meters.name(),
+                ManifestCompiler.replan(query, meters).plan());
+        live.simulation.await(gateway().apply(new Manifest(List.of(), List.of(task)), false));
     }
 
     private void apply(String manifest) {

@@ -103,4 +103,15 @@ class GraphPlanningTest {
                 + vertex.inputs().stream().map(edge -> " " + edge.routing()).collect(Collectors.joining())
                 + vertex.output().columns().stream().map(Column::name).collect(Collectors.joining(" ", " (", ")"));
     }
+
+    @ParameterizedTest
+    @CsvSource({"MEDIAN(load)", "COUNT(DISTINCT load)"})
+    void valuesOfGroupsWithoutTheFirstKeyAreShuffled(String aggregate) {
+        TaskDefinition task =
+                compile("SELECT plug, " + aggregate + " AS v FROM $R GROUP BY window_end, plug", "{ceiling: 9s}");
+        assertThat(task.upstream().vertices())
+                .map(GraphPlanningTest::describe)
+                .containsExactly("Rekey LOCAL (ts plug load)");
+        assertThat(task.plan().gathersAcrossPartitions()).isFalse();
+    }
 }

@@ -76,6 +76,7 @@ class ExplanationTest {
                     lateness: 59s
                 tasks:
                   fleet: {sql: "SELECT MEDIAN(load) FROM %1$s GROUP BY window_end", contract: {ceiling: 60s}}
+                  loads: {sql: "SELECT COUNT(DISTINCT load) FROM %1$s GROUP BY window_end", contract: {ceiling: 60s}}
                   regions: {sql: "SELECT region, MEDIAN(load) FROM %1$s GROUP BY window_end, region", contract: {ceiling: 60s}}
                 """.formatted("HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)");
 
@@ -83,8 +84,10 @@ class ExplanationTest {
                 .anyMatch(line -> line.contains("1m of open readings") && line.contains("290 MB of heap"))
                 .anyMatch(line -> line.contains("if values never repeat: up to 2.9 GB of disk, 11 GB of heap"));
         assertThat(explain("regions", manifest, NOTHING).state())
+                .anyMatch(line -> line.contains("if values never repeat: up to 4.3 GB of heap"));
+        assertThat(explain("loads", manifest, NOTHING).state())
                 .anyMatch(line -> line.contains("EACH DISTINCT VALUE"))
-                .anyMatch(line -> line.contains("if values never repeat: up to 100 GB of heap"));
+                .anyMatch(line -> line.contains("if values never repeat: up to 78 GB of heap"));
     }
 
     @Test
