@@ -58,6 +58,7 @@ public final class KeyedBenchmark {
     private final long[] readingsThrough = new long[LAST + 1];
     private final Median hour = new Median(WINDOW);
     private long longestCallNs;
+    private int rowsDigest;
 
     private KeyedBenchmark(SlideLog log, Disk disk) {
         indexes = new ValueIndexes(disk, "index");
@@ -239,6 +240,7 @@ public final class KeyedBenchmark {
         List<KeyedOperators> tasks = start(plan, WINDOW, thresholds);
         long loadNs = load(tasks);
         longestCallNs = 0;
+        rowsDigest = 0;
         long prepareNs = 0;
         List<byte[]> checkpoints = List.of();
         long[] advanceNs = new long[TIMED_SLIDES];
@@ -247,8 +249,7 @@ public final class KeyedBenchmark {
                 KeyedOperators operators = tasks.get(task);
                 byte[] globals = globals(thresholds[task], slide).encode();
                 Span span = new Span(slide - 1, slide, List.of(new Span.Item(slide, globals)));
-                advanceNs[slide - WINDOW - 1] +=
-                        repeat(() -> operators.advance(span).through() < span.through());
+                advanceNs[slide - WINDOW - 1] += repeat(() -> digest(operators.advance(span)) < span.through());
             }
             if (slide == LAST - CHECKPOINT_AGE) {
                 checkpoints = tasks.stream().map(KeyedOperators::checkpoint).toList();
@@ -264,7 +265,7 @@ public final class KeyedBenchmark {
         long restoreNs = load(restarted);
         restarted.forEach(KeyedOperators::close);
         Arrays.sort(advanceNs);
-        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
+        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB; rows %08x"
                 .formatted(
                         restoreNs / 1_000_000,
                         (double) loadNs / readingsThrough[WINDOW],
@@ -274,7 +275,8 @@ public final class KeyedBenchmark {
                         advanceNs[TIMED_SLIDES * 99 / 100] / 1e6,
                         advanceNs[TIMED_SLIDES - 1] / 1e6,
                         longestCallNs / 1e6,
-                        heap >> 20);
+                        heap >> 20,
+                        rowsDigest);
     }
 
     private List<KeyedOperators> start(QueryPlan plan, int slide, IntToLongFunction[] thresholds) {
@@ -290,6 +292,12 @@ public final class KeyedBenchmark {
 
     private long prepare(List<KeyedOperators> tasks) {
         return tasks.stream().mapToLong(operators -> repeat(operators::prepare)).sum();
+    }
+
+    /** Lets two builds' rows be compared. Returns the slide that they reach. */
+    private long digest(Span changes) {
+        changes.items().forEach(item -> rowsDigest = 31 * rowsDigest + Arrays.hashCode(item.value()));
+        return changes.through();
     }
 
     private static Globals globals(IntToLongFunction threshold, int slide) {
