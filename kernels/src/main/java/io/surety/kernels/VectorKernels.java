@@ -214,6 +214,34 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
+    public int markPositive(int[] counts, int first, int words, long[] marks) {
+        IntVector anyBits = IntVector.zero(INTS);
+        long word = 0;
+        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
+            IntVector next = IntVector.fromArray(INTS, counts, first + i);
+            anyBits = anyBits.or(next);
+            word = (word >>> (2 * LANES)) | (next.compare(GT, 0).toLong() << (Long.SIZE - 2 * LANES));
+            marks[i >>> 6] = word;
+        }
+        return anyBits.reduceLanes(OR);
+    }
+
+    @Override
+    public void markShares(
+            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
+        long word = 0;
+        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
+            long bits = IntVector.fromArray(INTS, wholes, first + i)
+                    .mul(numerator)
+                    .max(1)
+                    .compare(GT, IntVector.fromArray(INTS, parts, first + i).mul(denominator))
+                    .toLong();
+            word = (word >>> (2 * LANES)) | (bits << (Long.SIZE - 2 * LANES));
+            marks[i >>> 6] = word;
+        }
+    }
+
+    @Override
     public void spread(long[] values, int source, long bitmap, int target, long common) {
         int taken = source + Long.bitCount(bitmap);
         for (int i = Long.SIZE - LANES; i >= 0; i -= LANES) {
