@@ -47,6 +47,7 @@ final class Run {
     private long[] greatest = {};
     private int[] ends = {};
     private int[] checksums = {};
+    private long last;
 
     Run(IndexFile file, Address address) {
         this.file = file;
@@ -109,10 +110,11 @@ final class Run {
             ends[page] = in.getInt();
             checksums[page] = in.getInt();
         }
+        last = greatest[greatest.length - 1];
     }
 
     boolean overlaps(long low, long high) {
-        return address.least <= high && greatest[greatest.length - 1] >= low;
+        return address.least <= high && last >= low;
     }
 
     /** The first page with a value of at least this one, or else the last. */

@@ -13,16 +13,21 @@ final class RunCursor {
     private int page = -1;
     private int size;
     private int at;
+    // Copies, which spare a small move three cache misses in every run.
+    private final Places places;
+    private long least = Long.MAX_VALUE;
+    private long greatest;
 
     RunCursor(Run run) {
         this.run = run;
+        places = run.address().places();
         values = new long[Math.min(Run.PAGE, run.address().size())];
         entries = new long[values.length];
     }
 
     /** Finds the entries in [low, high], and stays at the end that the threshold is moving to. */
     void find(long low, long high, boolean upwards, Finds finds, Workspace workspace) {
-        if (size > 0 && values[0] < low && high < values[size - 1]) {
+        if (least < low && high < greatest) {
             findInPage(low, high, finds);
             return;
         }
@@ -45,6 +50,8 @@ final class RunCursor {
                 size = run.decode(next, bytes, run.offsetOf(next) - run.offsetOf(from), values, entries);
                 page = next;
                 at = 0;
+                least = values[0];
+                greatest = values[size - 1];
                 findInPage(low, high, finds);
             }
         }
@@ -67,11 +74,11 @@ final class RunCursor {
         while (from < size && values[from] < low) {
             from++;
         }
-        int to = values[size - 1] <= high ? size : from;
+        int to = greatest <= high ? size : from;
         while (to < size && values[to] <= high) {
             to++;
         }
         at = to;
-        finds.take(run.address().places(), entries, from, to);
+        finds.take(places, entries, from, to);
     }
 }
