@@ -83,12 +83,13 @@ class KernelsTest {
     }
 
     @Test
-    void everyVectorKernelHasADrill() {
+    void everyVectorKernelHasADrillAndEveryDrillAVectorKernel() {
         var _ = WarmUp.load();
         assertThat(Arrays.stream(VectorKernels.class.getDeclaredMethods())
                         .filter(method -> Modifier.isPublic(method.getModifiers()))
                         .map(Method::getName))
-                .isSubsetOf(new Drills(0, 1).all().stream().map(Drill::name).toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        new Drills(0, 1).all().stream().map(Drill::name).toList());
     }
 
     /** In a JVM of its own, since one chooses its instructions as it starts. It takes the best that it has up to these. */
