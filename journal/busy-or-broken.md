@@ -40,3 +40,18 @@ Three cold nodes shared one core, and `surety generate` offered 400,000 readings
 **Live, the gain is within the noise.** Most of the churn had already gone, with the core's damping and with cheaper readings. Nothing here shows more readings saved. The quicker take-over was measured only in the simulation.
 
 I first took the flat-out rows for live ones. `bench steady` replays until it reaches the present, and on a full core it never did. A leader now logs why it stood, and the lack of any hasty election gave it away.
+
+## A collapse, in the simulation
+
+A machine can now charge a fixed time for each task of its main and control loops. `SaturatedLoopsTest` starves every node for 20 s, and then returns to a cost at which they had kept up.
+
+| nodes, and µs a task | result delay before, ms | 30 s after |
+| --- | --- | --- |
+| 3, 1,000 | 371-538 | 332-461 |
+| 7, 400 | 470-568 | 428-513 |
+| 3, 1,500 | 527-1,206 | cut off, and still so after 150 s |
+| 7, 600 | 701-1,742 | a node is unreachable |
+
+I expected elections to fill the loop. But in the third row, five tasks in six at the clients' node were their calls, each refused and sent again. Pings wait behind those, so the node stays cut off, and so it refuses the next.
+That sender repeats every waiting batch each 50 ms, and a refusal costs as much here as any other task, so a real node needs far more of them. Whether this is what befell the ten machines is not known.
+It is not mended. Calls should be refused before they reach the main loop, or wait in a queue of their own that takes turns with it.

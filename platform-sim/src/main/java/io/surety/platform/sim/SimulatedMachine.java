@@ -16,6 +16,7 @@ public final class SimulatedMachine {
     private long clockSkewMs;
     private long taskCostUs;
     private long lightTaskCostUs;
+    private long loopTaskCostUs;
     private long heapBytes = 4L << 30;
     private int cores = 2;
     private boolean expectsDefects;
@@ -115,6 +116,15 @@ public final class SimulatedMachine {
     /** Sets the CPU time of every other timed task, as on a machine so starved that even bookkeeping is slow. */
     public void setLightTaskCostUs(long us) {
         lightTaskCostUs = us;
+    }
+
+    /** Sets the CPU time of each task on the main and control loops, so that messages and timers alone can fill them. */
+    public void setLoopTaskCostUs(long us) {
+        loopTaskCostUs = us;
+    }
+
+    long loopTaskCostUs() {
+        return loopTaskCostUs;
     }
 
     long taskCostUs(boolean heavy) {

@@ -77,6 +77,10 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
 
     void run(SimulatedLoop loop, Runnable task) {
         running = loop;
+        if (loop.equals(mainLoop()) || loop.equals(controlLoop())) {
+            loop.occupy(machine.loopTaskCostUs());
+            computedUs += machine.loopTaskCostUs();
+        }
         try {
             task.run();
         } catch (Throwable failure) {
