@@ -6,11 +6,13 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
+import io.surety.storage.block.PackedSearch;
 import io.surety.storage.block.SlideReadings;
 import io.surety.storage.block.Spills;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,11 @@ final class Judge {
     private boolean dated;
     private long searchedSpills;
 
+    /** It serves the rows before {@link #stepEnd}, from the first that needs it. */
+    private @Nullable PackedSearch packedSearch;
+
+    private int stepEnd;
+
     Judge(
             PartitionSpec spec,
             BlockStore store,
@@ -148,6 +155,7 @@ final class Judge {
                 keys.findAll(batch, from, count, ids);
             }
             long reuses = keys.reuses();
+            stepEnd = from + count;
             for (int row = from; row < from + count; row++) {
                 int id = ids[row];
                 if (id == HashKeyTable.ABSENT || (findsAll && keys.reuses() != reuses)) {
@@ -162,6 +170,7 @@ final class Judge {
                     row = saveFollowing(row, from + count);
                 }
             }
+            packedSearch = null;
         }
         holds.judged(clockMs);
         int[] unsaved = rows.toIntArray();
@@ -336,11 +345,28 @@ final class Judge {
                 || keys.isAfterNewest(id, timeOf(row), batch.sequenceOf(row))) {
             return null;
         }
-        Verdict saved = readings.compare(id, batch, row);
+        Verdict saved = readings.compareLoose(id, batch, row);
+        if (saved == null && readings.hasPacked(id)) {
+            saved = packedSearchFrom(keys, row).compare(readings, id, batch, row);
+        }
         if (saved == null) {
             return spills.mayHold(StreamSchema.slideOf(timeOf(row)), id, searchedSpills) ? Finding.ELSEWHERE : null;
         }
         return saved == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
+    }
+
+    private PackedSearch packedSearchFrom(HashKeyTable keys, int from) {
+        if (packedSearch == null) {
+            BitSet wanted = new BitSet();
+            for (int row = from; row < stepEnd; row++) {
+                int id = numbered.ids()[row] == HashKeyTable.ABSENT ? keys.find(batch, row) : numbered.ids()[row];
+                if (id != HashKeyTable.ABSENT) {
+                    wanted.set(id);
+                }
+            }
+            packedSearch = new PackedSearch(wanted);
+        }
+        return packedSearch;
     }
 
     /**

@@ -3,11 +3,14 @@ package io.surety.ingest;
 import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,29 @@ class SpillingTest {
         assertThat(partition.openBytes()).isLessThan(Room.bytesOf(SCHEMA, 0, 1_000));
         assertThat(stream.send(readings(30, 5_000, 5_000, 1))).isEqualTo(Verdicts.allSaved(5_000));
         Replay.check(stream, 0);
+    }
+
+    /** Each page spans nearly all keys, as after a backlog that came in no order. Decoding a page allocates about 20 kB. */
+    @Test
+    void aResendDecodesNoPageForEachOfItsRows() {
+        int keys = 50_000;
+        int parts = 25;
+        stream.send(readings(0, keys, keys, 1));
+        ReadingBatch second = readings(1, keys, keys, 1);
+        List<ReadingBatch> batches = IntStream.range(0, parts)
+                .mapToObj(part -> second.select(IntStream.range(0, keys)
+                        .filter(row -> row % parts == part)
+                        .toArray()))
+                .toList();
+        for (ReadingBatch batch : batches) {
+            stream.send(batch);
+            assertThat(machine.store().packThrough(start + 2, false, true)).isTrue();
+        }
+
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThat(stream.send(batches.getFirst()).count(Verdict.DUPLICATE)).isEqualTo(keys / parts);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(20 << 20);
     }
 
     private void fillHalfOfTheRoom() {

@@ -1,15 +1,12 @@
 package io.surety.storage.block;
 
-import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Readings of a slide that stays open for long, at about a sixth of the size. They are in pages by key id.
@@ -135,20 +132,16 @@ final class PackedRows {
         }
     }
 
-    /** Asks the pages on the heap that may have a key's readings, newest first, until one has a verdict. */
-    @Nullable
-    Verdict search(int keyId, Function<Page, @Nullable Verdict> ask) {
-        if (!hasKey(keyId)) {
-            return null;
-        }
-        Verdict verdict = null;
-        for (Iterator<Page> left = pages.reversed().iterator(); left.hasNext() && verdict == null; ) {
-            Page page = left.next();
-            if (page.firstId <= keyId && keyId <= page.lastId) {
-                verdict = ask.apply(page);
-            }
-        }
-        return verdict;
+    /** The pages on the heap that may have readings of these keys. */
+    List<Page> pagesWithAnyOf(BitSet keyIds) {
+        return pages.stream()
+                .filter(page -> hasAnyIn(keyIds, page.firstId, page.lastId))
+                .toList();
+    }
+
+    static boolean hasAnyIn(BitSet keyIds, int firstId, int lastId) {
+        int next = keyIds.nextSetBit(firstId);
+        return next >= 0 && next <= lastId;
     }
 
     void write(ByteWriter out) {

@@ -179,14 +179,15 @@ public final class SlideReadings {
         return placed.open(number, spares);
     }
 
-    /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
-    public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
+    /** DUPLICATE or CONFLICT if the readings that are not packed hold the identity of a row, otherwise null. */
+    public @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
         Verdict verdict = placed.compare(keyId, batch, row);
-        verdict = verdict != null ? verdict : listed.compare(keyId, batch, row);
-        return verdict != null || packed.rows() == 0
-                ? verdict
-                : packed.search(
-                        keyId, page -> spares.decoded(page, this::decode).compare(keyId, batch, row));
+        return verdict != null ? verdict : listed.compare(keyId, batch, row);
+    }
+
+    /** Whether a {@link PackedSearch} could find anything of a key. */
+    public boolean hasPacked(int keyId) {
+        return packed.rows() > 0 && packed.hasKey(keyId);
     }
 
     /** The loose rows, once there are enough for packing to pay, or if tight to save anything. */

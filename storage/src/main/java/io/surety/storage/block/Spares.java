@@ -3,9 +3,6 @@ package io.surety.storage.block;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Function;
 
 /**
  * What a store's open slides share. The tiles of closed slides are kept for the next ones: an open slide lives for seconds,
@@ -15,10 +12,7 @@ final class Spares {
     /** Tiles that have lain unused for so many closes are given up. A manual clock closes several slides at once. */
     private static final int MOST_IDLE_CLOSES = 32;
 
-    private static final int MOST_PAGES = 8;
-
     private final Deque<OpenTile> tiles = new ArrayDeque<>();
-    private final Map<PackedRows.Page, ListedRows> pages = new LinkedHashMap<>();
     private long tileBytes;
     private int idleTiles;
     private int closes;
@@ -59,21 +53,11 @@ final class Spares {
         return tile;
     }
 
-    /** A packed page's readings. The last few are kept, since a batch that is sent again searches each many times. */
-    ListedRows decoded(PackedRows.Page page, Function<PackedRows.Page, ListedRows> decode) {
-        if (pages.size() == MOST_PAGES && !pages.containsKey(page)) {
-            pages.clear();
-        }
-        return pages.computeIfAbsent(page, decode);
-    }
-
     long heapBytes() {
-        return tileBytes
-                + pages.values().stream().mapToLong(ListedRows::heapBytes).sum();
+        return tileBytes;
     }
 
     void clear() {
-        pages.clear();
         tiles.clear();
         tileBytes = 0;
         idleTiles = 0;

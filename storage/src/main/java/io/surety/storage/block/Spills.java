@@ -170,10 +170,7 @@ public final class Spills {
     /** The spilled readings of these keys in a slide, for looking up identities. The slide must be open and have readings. */
     public ListedRows search(long slide, BitSet keyIds) {
         List<PackedRows.Page> wanted = bySlide.getOrDefault(slide, List.of()).stream()
-                .filter(stub -> {
-                    int next = keyIds.nextSetBit(stub.firstId);
-                    return next >= 0 && next <= stub.lastId;
-                })
+                .filter(stub -> PackedRows.hasAnyIn(keyIds, stub.firstId, stub.lastId))
                 .map(this::load)
                 .toList();
         return readingsOf(slide).pick(wanted, keyIds::get);

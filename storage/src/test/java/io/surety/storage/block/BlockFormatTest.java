@@ -86,7 +86,9 @@ class BlockFormatTest {
                     batch.longs(values.get(random.nextInt(values.size())))[row] ^= 1L << random.nextInt(64);
                 }
                 int id = (int) batch.longs(1)[row];
-                assertThat(open.compare(id, batch, row)).isEqualTo(row < saved ? ifSaved : null);
+                Verdict loose = open.compareLoose(id, batch, row);
+                assertThat(loose != null ? loose : new PackedSearch(new BitSet()).compare(open, id, batch, row))
+                        .isEqualTo(row < saved ? ifSaved : null);
                 assertThat(closed.compare(id, batch, row)).isEqualTo(row < saved ? ifSaved : null);
             }
         });
