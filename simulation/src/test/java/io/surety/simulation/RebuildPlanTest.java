@@ -1,5 +1,8 @@
 package io.surety.simulation;
 
+import static io.surety.dataflow.load.NodeLoad.Operators.RUNNING;
+import static io.surety.dataflow.load.NodeLoad.Operators.SHORT_OF_HEAP;
+import static io.surety.dataflow.load.NodeLoad.Operators.WARMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
@@ -70,7 +73,11 @@ class RebuildPlanTest {
         Draft draft = draftWithFourComputing();
         List<String> four = computing(draft);
 
-        survey(draft, Set.of(), node -> new NodeLoad.Replica(Weight.NONE, !node.equals(four.get(2)), List.of()));
+        survey(
+                draft,
+                Set.of(),
+                node -> new NodeLoad.Replica(
+                        Weight.NONE, true, node.equals(four.get(2)) ? WARMING : RUNNING, List.of()));
         assertThat(computing(draft)).isEqualTo(four);
 
         survey(draft, Set.of(), _ -> new NodeLoad.Replica(Weight.NONE, true, List.of()));
@@ -82,7 +89,11 @@ class RebuildPlanTest {
         Draft draft = draftWithFourComputing();
         String successor = computing(draft).get(2);
 
-        survey(draft, Set.of(), node -> new NodeLoad.Replica(Weight.NONE, true, node.equals(successor), List.of()));
+        survey(
+                draft,
+                Set.of(),
+                node -> new NodeLoad.Replica(
+                        Weight.NONE, true, node.equals(successor) ? SHORT_OF_HEAP : RUNNING, List.of()));
 
         assertThat(computing(draft)).hasSize(3).doesNotContain(successor);
     }

@@ -13,10 +13,11 @@ import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -76,17 +77,23 @@ public final class ReplicaHealth {
         List<CompletableFuture<Boolean>> noted = new ArrayList<>();
         hosted.forEach((name, host) -> {
             boolean moving = inTransit.contains(name);
-            AtomicBoolean shortOfHeap = new AtomicBoolean();
+            AtomicReference<NodeLoad.Operators> operators = new AtomicReference<>(NodeLoad.Operators.RUNNING);
             noted.add(Async.map(
                     main,
                     ask(main, name, host.loop(), () -> {
-                        shortOfHeap.set(!host.shortages().isEmpty());
-                        return unreadinessOf(host, moving);
+                        // A shortage is cured by moving data off a node, and not by moving it to one that is short too.
+                        List<String> reasons = moving ? troublesOf(host, _ -> {}) : host.waitingFor();
+                        operators.set(operatorsOf(host));
+                        return reasons;
                     }),
                     reasons -> note(
                             load,
                             name,
-                            new NodeLoad.Replica(host.weight(), reasons.isEmpty(), shortOfHeap.get(), host.voters()))));
+                            new NodeLoad.Replica(
+                                    host.weight(),
+                                    reasons.isEmpty(),
+                                    Objects.requireNonNull(operators.get()),
+                                    host.voters()))));
         });
         if (control != null) {
             noted.add(Async.map(
@@ -103,10 +110,11 @@ public final class ReplicaHealth {
         return Async.all(main, noted).thenApply(_ -> load);
     }
 
-    /** A shortage is cured by moving data off a node, and not by moving it to one that is short too. */
-    private static List<String> unreadinessOf(Hosted host, boolean moving) {
-        List<String> reasons = moving ? troublesOf(host, _ -> {}) : host.waitingFor();
-        return host.isWarming() ? List.of("its operators to load") : reasons;
+    private static NodeLoad.Operators operatorsOf(Hosted host) {
+        if (host.isWarming()) {
+            return NodeLoad.Operators.WARMING;
+        }
+        return host.shortages().isEmpty() ? NodeLoad.Operators.RUNNING : NodeLoad.Operators.SHORT_OF_HEAP;
     }
 
     private static List<String> troublesOf(Hosted host, Consumer<String> onShortage) {

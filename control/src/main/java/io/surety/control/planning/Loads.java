@@ -33,17 +33,23 @@ public record Loads(
         this(nodes, busyByNode, Map.of(), absent, absent);
     }
 
-    /** Whether every one of these nodes has a full, current copy of the part. */
+    /** Whether every one of these nodes has a full, current copy of the part, and has loaded its operators. */
     boolean ready(Part part, List<String> hosts) {
         return readyAmong(part, hosts) == hosts.size();
     }
 
     /** How many of them have. */
     int readyAmong(Part part, List<String> hosts) {
-        return (int) hosts.stream()
-                .map(node -> replica(part, node))
-                .filter(replica -> replica != null && replica.ready())
+        return (int) current(part, hosts)
+                .filter(replica -> replica.operators() != NodeLoad.Operators.WARMING)
                 .count();
+    }
+
+    /** Their full, current copies, which vote even while they are warming. */
+    Stream<NodeLoad.Replica> current(Part part, List<String> hosts) {
+        return hosts.stream()
+                .flatMap(node -> Stream.ofNullable(replica(part, node)))
+                .filter(NodeLoad.Replica::ready);
     }
 
     /** Whether the part's replicas all agree that they alone vote. */
@@ -74,7 +80,7 @@ public record Loads(
     /** Whether a replica has operators that are stopped for want of heap. */
     boolean shortOfHeap(Part part, String node) {
         NodeLoad.Replica replica = replica(part, node);
-        return replica != null && replica.shortOfHeap();
+        return replica != null && replica.operators() == NodeLoad.Operators.SHORT_OF_HEAP;
     }
 
     boolean answered(String node) {

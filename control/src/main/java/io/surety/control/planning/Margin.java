@@ -29,12 +29,9 @@ public final class Margin {
             return spareWarm;
         }
         // While its members change, a group may vote as the map says or as any of its logs does.
-        Stream<List<String>> logged = replicas.stream()
-                .flatMap(node -> Stream.ofNullable(loads.replica(part, node)))
-                .filter(NodeLoad.Replica::ready)
-                .map(NodeLoad.Replica::voters);
+        Stream<List<String>> logged = loads.current(part, replicas).map(NodeLoad.Replica::voters);
         return Stream.concat(Stream.of(replicas), logged)
-                .mapToInt(voters -> loads.readyAmong(part, voters) - Redundancy.majorityOf(voters.size()))
+                .mapToInt(voters -> (int) loads.current(part, voters).count() - Redundancy.majorityOf(voters.size()))
                 .reduce(spareWarm, Math::min);
     }
 }

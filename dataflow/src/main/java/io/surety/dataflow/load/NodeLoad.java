@@ -31,12 +31,12 @@ public record NodeLoad(
                         .putVarint(replica.weight.keyBytes());
                 Codec.STRING
                         .list()
-                        .write(out.putBoolean(replica.ready).putBoolean(replica.shortOfHeap), replica.voters);
+                        .write(out.putBoolean(replica.ready).putByte(replica.operators.ordinal()), replica.voters);
             },
             in -> new Replica(
                     new Weight(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
                     in.getBoolean(),
-                    in.getBoolean(),
+                    Operators.values()[in.getCount(Operators.values().length - 1)],
                     Codec.STRING.list().read(in))));
     private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);
 
@@ -58,16 +58,23 @@ public record NodeLoad(
                     TASKS.read(in),
                     TASKS.read(in)));
 
+    /** How a replica's operators stand, if it runs any. */
+    public enum Operators {
+        RUNNING,
+        /** It had only been copying their output, and is loading them. */
+        WARMING,
+        SHORT_OF_HEAP
+    }
+
     /**
      * One replica.
      *
-     * @param ready whether it is a full, current copy: it votes, holds its feeds whole and has its operators loaded
-     * @param shortOfHeap whether some of its operators are stopped for that reason
+     * @param ready whether it is a full, current copy: it votes, holds its feeds whole and has loaded the operators that are relied on
      * @param voters its group's committed members; none where there is no group
      */
-    public record Replica(Weight weight, boolean ready, boolean shortOfHeap, List<String> voters) {
+    public record Replica(Weight weight, boolean ready, Operators operators, List<String> voters) {
         public Replica(Weight weight, boolean ready, List<String> voters) {
-            this(weight, ready, false, voters);
+            this(weight, ready, Operators.RUNNING, voters);
         }
     }
 }

@@ -1,0 +1,46 @@
+# Surviving two losses
+
+## Problem
+
+Three replicas were wired in. So two nodes that shared a partition stopped every task: 36% of all pairs at 12 nodes. One constant meant four things: a group's voters,
+a range's owners, the least cluster and the state tree's parents. A design review found more places that said "two" or "the third" without naming it.
+
+## Decision
+
+`Redundancy` is in the map, and every number of copies follows from it.
+
+| question | chosen | the other option, and why it lost |
+| --- | --- | --- |
+| Owners of a value range | Three, and counts are safe only on all three disks. | Five owners would keep the safe mark moving beside a lost node, but each owner pulls from every partition, so that traffic would grow by two thirds. With three, the mark stands until the owner returns or is rebuilt, and blocks are kept meanwhile. Not built. |
+| How a part gains or drops a replica | As a move from nowhere, or to nowhere. | Listing the new replica at once, as after a removal, makes its node answer 503 until it has filled. On a raise, that would be every node together. |
+| Two lost replicas of one part | One move after the other. | Two moves at once need a list of moves in every reader of a placement. They would also take slots from parts that still have only three voters. |
+| Zones | Fewest pairs of replicas that share a zone. | Counting distinct zones cannot tell 3-1-1 from 2-2-1, and only the second outlives every zone. For three replicas both give the same placements. |
+| When a raised setting holds | When `can_lose` says so. That takes each group's voters from its logs as well as from the map. | The map lists a replica a moment before it votes. |
+| Room for a raise | Each node needs room for its expected share: a feed's missing copies, divided among the nodes that lack it. That is exact on five nodes. | Packing the copies onto the roomiest disks would accept plans that the placer, which goes by load, does not follow. |
+
+## Rebuilding
+
+Three rules stopped a second rebuild: a move began only if every other replica answered, it ended only if all were whole, and a move beside a lost replica
+was turned to replace that one, which with two lost would turn for ever. Now a rebuild needs a quorum to begin, and one more than a quorum to end.
+
+Parts are taken by how many copies they have above their quorum. A node fills four missing copies at once, where it filled one. Each copy has its own source, and sources are paced.
+The four was not tuned.
+
+The two minutes' wait was in the controller's memory, so each new controller began it again: no rebuild had begun after 281 s.
+
+| where to keep it | verdict |
+| --- | --- |
+| In each node's hearsay | It needs no commit, but a restart forgets it, and it knows nothing of hung disks. |
+| In the map | Each pause would change the map, which every node then writes to disk. |
+| In the control state, beside the marks | Chosen. Every survey commits that anyway. It is cleared when the whole control group restarts, or the first node that was stopped would pass for lost. |
+
+## Wrong guesses
+
+- **A range needs as many copies to be rebuilt as to give one up.** Two owners were removed, and the setting lowered before the next survey. The range then had one owner and needed two, for ever.
+  A rebuild ends only once the new copy is whole, so it may always start from one.
+- **Every addition can be a move.** A range that a removal had left with two owners then got its third some seconds later than before, which a test of removals noticed. Such a part still gets it at once.
+
+## Evidence
+
+`surety bench pairs --node-count 7 --plugs 20000 --window 60 --profile moving` paused, killed and emptied each of the 21 pairs: 63 faults. None of 24.6 million readings was refused,
+and none of 4,924 results was wrong. One was approximate, within its fallback. The seven nodes and the sender shared four cores of a busy machine, so its delays, up to 1.8 s, say nothing.
