@@ -34,3 +34,15 @@ A restarted node already did not lead until it was warm. But readers still asked
 | The control state lists cold nodes, and every race asks them last | Chosen. The commit that admits a process lists it, before it hosts anything. |
 
 In the simulation, with two replicas computing and the restarted node's slices at 100 ms, the worst delay was 45 ms against a usual 15. With the list it is within 10 ms of the usual.
+
+## Two of three, or all three
+
+Three nodes of two cores, 400,000 plugs of `moving`, and three alternating runs of one build, with checked answers.
+
+| | `--computing 3` | `--computing 2` |
+| --- | --- | --- |
+| `flat-out --window 100 --seconds 250`, million readings a CPU-second | 1.03; 1.36; 1.26 | 1.36; 1.39; 1.29 |
+| `faults --window 40 --faults 3`, which only pauses: worst delay, ms | 426; 396; 242 | 274; 298; 336 |
+
+Neither difference is beyond the noise. The JVMs were young, and short windows hide most of the keyed work. So three stays the default,
+until `surety bench faults` has been run with each at peak load and the true hour.

@@ -44,3 +44,22 @@ The two minutes' wait was in the controller's memory, so each new controller beg
 
 `surety bench pairs --node-count 7 --plugs 20000 --window 60 --profile moving` paused, killed and emptied each of the 21 pairs: 63 faults. None of 24.6 million readings was refused,
 and none of 4,924 results was wrong. One was approximate, within its fallback. The seven nodes and the sender shared four cores of a busy machine, so its delays, up to 1.8 s, say nothing.
+
+## Cost
+
+Seven nodes of two cores on one machine, 400,000 plugs of `moving`, and three alternating runs of one build. Every run checked the globals and 100 homes.
+Flat out is `surety bench flat-out --node-count 7 --node-cores 2 --survive N --window 100 --seconds 250`, and live is `steady` with `--window 40 --seconds 15`.
+
+| | survive 1 | survive 2 |
+| --- | --- | --- |
+| disk after the flat-out run, MB | 1,615; 1,548; 1,544 | 2,734; 2,714; 2,613 |
+| resident, MB | 4,752; 4,715; 4,662 | 5,319; 5,281; 5,255 |
+| flat out, thousand readings a CPU-second | 635; 775; 748 | 718; 727; 639 |
+| live, cores | 3.29; 2.74; 2.91 | 3.43; 2.91; 3.47 |
+| live, median result delay, ms | 71; 61; 54 | 75; 56; 74 |
+| live, worst result delay, ms | 250; 96; 111 | 113; 93; 128 |
+| live, acknowledgement p99, ms | 80; 51; 57 | 56; 51; 62 |
+
+Disk grows 1.75 times, and memory by an eighth. The medians of CPU differ by 4% flat out and 18% live, but the ranges overlap, as do the delays'.
+**These runs do not show that CPU stays under 1.5 times.** They timed about 15 s of young JVMs, whose compilers cost the same under both settings, so a warm cluster's ratio will be higher.
+The host was also short of CPU in the first run.
