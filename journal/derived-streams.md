@@ -21,11 +21,12 @@ The restart harness was the other answer to the risk of key ids. No ids cross an
 
 A vertex was first allowed an edge from itself, to keep a table as periodic bases. That was dropped: a manual clock's jump of years would write a base for every five minutes of it.
 
-To test it, the whole-cluster simulation was changed for one run to send every exact keyed task through a derived stream. Seeds 1 to 120 passed, with 270 splits, 48 empty disks and 48 old ones.
+To test it, the whole-cluster simulation was changed for one run to send every exact keyed task with no fallback through a derived stream. Seeds 1 to 120 passed, with 270 splits, 48 empty disks and 48 old ones.
+On three real nodes with 5,000 plugs, a shuffled median for each plug equalled the unshuffled one in all 38 results, through a pause, a kill and a lost disk. Its worst delay was 226 ms, against 196.
 
 ## Merge or shuffle
 
-Both were built for every group that spans partitions: merging is `3ae15735`, and shuffling `aaffdee9`. Each has the script, `trial.py`.
+Both were built for every group that spans partitions: merging is `3ae15735`, and shuffling `aaffdee9`. Each has the script, `trial.py`; for 20 groups, its generator was also given `--homes 20`.
 Three nodes and the generator shared 8 cores, with 400,000 readings a second and a 20 s window. Three alternating runs; the last 20 s of 48 count, so the JVMs were young.
 The groups' counts were checked against the readings saved, but not their values. `RandomQueriesTest` holds both plans against DuckDB.
 
