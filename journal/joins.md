@@ -33,3 +33,28 @@ Withholding is by partition where the first key column is kept from input to out
 partition's keys are not known, so nothing says which feeder they might have been on.
 
 No rank bound is passed on, even through a plain projection. Null is always true, and a bound that survives only some queries would need a proof for each.
+
+## The grid example at full load
+
+Voltline's tasks and the grid's, at 400,000 readings a second, on five nodes pinned to two cores each (AMD EPYC, 4 GB heaps, no AOT cache), at `d9dd3cd3`.
+Three runs of 135 s with new seeds; one node was killed at 95 s and restarted at 100 s. The script is in `b31dad85`. Delays are in ms from the close to `decided_at`.
+
+| task | allowed | median, warm | worst, warm | worst through the kill | worst in the first minute |
+| --- | --- | --- | --- | --- | --- |
+| `outliers_1h` | 1,000 | 190-196 | 280-486 | 302-451 | 2,507-3,230 |
+| `feeder_load` | 1,000 | 273-292 | 392-602 | 565-661 | 2,887-4,397 |
+| `lasting_outliers` | 2,000 | 375-420 | 486-680 | 624-783 | 3,349-4,858 |
+| `feeder_losses` | 2,000 | 470-497 | 571-790 | 671-822 | 3,964-5,801 |
+| `heavy_homes` | 3,000 | 571-596 | 723-841 | 812-1,282 | 4,838-8,359 |
+
+Nothing was refused, and the nodes took 6.3 to 6.5 cores. **Cold nodes miss every ceiling at first.** The hour and the five minutes were not full, so `lasting_outliers` had no rows yet.
+Every row of `feeder_losses` was checked against the share that the generator's meter adds, which also checks `feeder_load`'s sums. The others were only seen to be labelled exact.
+
+In one profile, cutting a vertex's output for its readers took 16% of the samples, since each reader hashes every row again. Importing and sealing the derived blocks took 18%, and the join's own lookups 3%.
+Hashing a run of equal texts once had been added by then, and its gain was not measured apart. Next: split a slide once for all readers.
+
+## Wrong guesses
+
+- A vertex first ran no further than its partition had closed. A reader of a task that withheld a held partition would then have waited for that very hold. `DuePartition` goes by the clock.
+- Floors first followed only the vertices that had started. A table's history, loaded before the readings' clock started, would have been merged away.
+- The first real load of a file with no times crashed, in a path that no test had yet run. Of two dozen queries written as a user would, six were refused that should not be, all by the binder.
