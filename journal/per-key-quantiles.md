@@ -139,3 +139,21 @@ In a profile of nodes that ran `plug_medians`, three things stood out, and chang
 
 I made an old mistake again: at first every key's eight changes went to its log in the same slide, and p99 rose from 44 ms to 59. Keys now wait for five to eight, and it is 45.
 With the true hour p99 still rose, from 13.5 ms to 15 and 18. The gap to the outliers remains: their operator takes about 10 ns a reading.
+
+## A queue for small groups
+
+Keeping the trees was still 43% of a slide with a 300 s window, and nearly all of a load. But a plug's tree is asked only when its band runs out.
+The unsorted queue that was rejected above is now used for groups of up to about 8,000 readings (`e194a7da`). Larger ones move to a tree, which answers both objections.
+
+Values are packed 64 at a time, and expiry is a count. A band is loaded by unpacking the key's window, and a quickselect on vector kernels.
+That is dearer than a search of the tree, so an hour's bands hold 64 values: with 32, a slide took 702 ns against 512, though the first ran under a profiler.
+
+| 10,000 plugs of `moving`, the true hour, in turn, with [cheaper rows](cheaper-rows.md) | before | after |
+| --- | --- | --- |
+| `plug_medians`: ns a reading to slide | 764, 717, 860 | 443, 476, 571 |
+| to load, as a restart must | 152, 160, 230 | 34, 33, 51 |
+| its worst ms from globals to rows | 22, 21, 31 | 33, 26, 39 |
+| `typical_plug`: ns to slide | 903, 1,104, 1,157 | 629, 974, 866 |
+
+I expected about 275 ns. Loading bands, cache misses within them, and the rows now share the rest. A key takes 0.3 kB more, and there is still no checkpoint.
+Trees lost the array in which eight changes waited, since a group's readings now come together. `service_latency`, which uses them, was not timed against the old code.
