@@ -56,7 +56,7 @@ Three real nodes with 200,000 plugs and the true hour went through three pauses 
 A node that was then killed on that data, with no sender, served again after 6.0 s, with no AOT cache and three cores for all the nodes. The keyed operators had 6% of its CPU, and the compiler 55%.
 
 Nothing is mapped or kept whole, so a window may be larger than the page cache, but **that was not timed**. One run that evicted the blocks and the index four times a second
-did not finish in its time, on a machine with a load average of 90.
+was given up, on a machine with a load average of 90.
 
 ## Wrong guesses
 
