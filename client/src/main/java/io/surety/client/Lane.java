@@ -38,6 +38,9 @@ final class Lane {
     private static final long BACKOFF_NS_A_ROW = 2000;
     private static final int LEAST_WINDOW_ROWS = 1 << 15;
 
+    /** Large batches are cheap to save but dear to turn away, so they are earned by a long run of verdicts. */
+    private static final int BATCHES_A_WINDOW = 16;
+
     /** A batch with no verdicts yet. The first sure answer counts, whichever attempt it belongs to. */
     private static final class Flight {
         final MergedBatch batch;
@@ -142,7 +145,9 @@ final class Lane {
         }
         for (Flight flight : flights) {
             if (!flight.isOut()) {
-                windowRows = flight.attempt > 0 ? LEAST_WINDOW_ROWS : windowRows;
+                if (flight.attempt > 0) {
+                    setWindow(LEAST_WINDOW_ROWS);
+                }
                 if (rowsOut() < windowRows) {
                     send(flight);
                 }
@@ -171,6 +176,11 @@ final class Lane {
                     .toList();
             node.request(new Message.Waiting(streamId, partition, slides), _ -> {});
         }
+    }
+
+    private void setWindow(long rows) {
+        windowRows = rows;
+        outbox.mergeUpTo(partition, rows / BATCHES_A_WINDOW);
     }
 
     private long rowsOut() {
@@ -278,7 +288,7 @@ final class Lane {
                 avoided.clear();
             }
             backoffNs = 0;
-            windowRows += flight.batch.size();
+            setWindow(windowRows + flight.batch.size());
             outbox.complete(flight.batch, judged.verdicts(), doubtful);
             dispatch();
         } else if (attempt == flight.attempt) {

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
 final class Outbox {
-    /**
-     * A batch of this many rows is worth a log entry of its own, and takes no further send. A backlog in larger ones would
-     * keep a struggling cluster busy with carrying them, and turning them away.
-     */
-    private static final int FULL_ROWS = 1 << 14;
+    /** A batch of this many rows is worth a log entry of its own. */
+    private static final int PROMPT_ROWS = 1 << 14;
+
+    /** An entry's own cost is negligible by now. */
+    private static final int MOST_FULL_ROWS = 1 << 16;
 
     private static final String AHEAD =
             "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
@@ -42,6 +42,9 @@ final class Outbox {
     private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
     /** The partitions that have had a batch queued since the dispatcher last asked. */
     private final Set<Integer> stirred = new LinkedHashSet<>();
+
+    /** By partition number, the size at which a batch takes no further send. */
+    private final Map<Integer, Integer> fullRows = new HashMap<>();
 
     private Routing routing;
     private List<StreamRoute.Target> targets;
@@ -63,6 +66,15 @@ final class Outbox {
         routing = route.routing();
         targets = route.partitions();
         byRange = queuesOf(route);
+    }
+
+    /** Lets a partition's backlog gather in batches of about so many rows. */
+    synchronized void mergeUpTo(int partition, long rows) {
+        fullRows.put(partition, Math.clamp(rows, PROMPT_ROWS, MOST_FULL_ROWS));
+    }
+
+    private boolean isFull(MergedBatch batch, int partition) {
+        return batch.size() >= fullRows.getOrDefault(partition, PROMPT_ROWS);
     }
 
     synchronized boolean hasUnsent(int partition) {
@@ -97,7 +109,7 @@ final class Outbox {
             int range = routing.rangeOf(batch.hashOf(row));
             ArrayDeque<MergedBatch> queue = byRange.get(range);
             MergedBatch last = queue.peekLast();
-            if (last == null || last.sealed() || (last.size() >= FULL_ROWS && !last.endsWith(send))) {
+            if (last == null || last.sealed() || (!last.endsWith(send) && isFull(last, targets.get(range).number()))) {
                 last = new MergedBatch(
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
@@ -114,7 +126,7 @@ final class Outbox {
                 last.seal();
             }
         }
-        if (batch.size() >= FULL_ROWS) {
+        if (batch.size() >= PROMPT_ROWS) {
             wakeDispatcher.run();
         }
         return send.future;
@@ -129,7 +141,7 @@ final class Outbox {
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         MergedBatch next = queueOf(partition).peek();
         boolean ready =
-                next != null && (due || next.sealed() || next.size() >= FULL_ROWS) && (idle || !next.continuation);
+                next != null && (due || next.sealed() || isFull(next, partition) || (idle && next.size() >= PROMPT_ROWS)) && (idle || !next.continuation);
         return ready ? queueOf(partition).poll() : null;
     }
 
