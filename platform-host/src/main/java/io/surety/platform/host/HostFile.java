@@ -76,15 +76,29 @@ final class HostFile implements DiskFile {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> force() {
-        if (nextForce == null) {
-            nextForce = new CompletableFuture<>();
-        }
-        if (!forcing) {
+    public CompletableFuture<Void> force() {
+        return forceOn(forceThreads);
+    }
+
+    @Override
+    public CompletableFuture<Void> forceHere() {
+        return forceOn(Runnable::run);
+    }
+
+    private CompletableFuture<Void> forceOn(Executor thread) {
+        CompletableFuture<Void> force;
+        synchronized (this) {
+            if (nextForce == null) {
+                nextForce = new CompletableFuture<>();
+            }
+            force = nextForce;
+            if (forcing) {
+                return force;
+            }
             forcing = true;
-            forceThreads.execute(this::runForces);
         }
-        return nextForce;
+        thread.execute(this::runForces);
+        return force;
     }
 
     private void runForces() {
