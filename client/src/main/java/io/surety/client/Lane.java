@@ -161,7 +161,7 @@ final class Lane {
                 break;
             }
             flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
-            nextBatchNs = nowNs + Waits.toNanos(options.batchInterval());
+            nextBatchNs = nextTickNs(nowNs);
             send(flights.getLast());
         }
     }
@@ -176,6 +176,12 @@ final class Lane {
                     .toList();
             node.request(new Message.Waiting(streamId, partition, slides), _ -> {});
         }
+    }
+
+    /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */
+    private long nextTickNs(long nowNs) {
+        long intervalNs = Waits.toNanos(options.batchInterval());
+        return intervalNs == 0 ? nowNs : nowNs - nowNs % intervalNs + intervalNs;
     }
 
     private void setWindow(long rows) {
