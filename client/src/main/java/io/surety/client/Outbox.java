@@ -109,7 +109,9 @@ final class Outbox {
             int range = routing.rangeOf(batch.hashOf(row));
             ArrayDeque<MergedBatch> queue = byRange.get(range);
             MergedBatch last = queue.peekLast();
-            if (last == null || last.sealed() || (!last.endsWith(send) && isFull(last, targets.get(range).number()))) {
+            if (last == null
+                    || last.sealed()
+                    || (!last.endsWith(send) && isFull(last, targets.get(range).number()))) {
                 last = new MergedBatch(
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
@@ -140,8 +142,9 @@ final class Outbox {
      */
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         MergedBatch next = queueOf(partition).peek();
-        boolean ready =
-                next != null && (due || next.sealed() || isFull(next, partition) || (idle && next.size() >= PROMPT_ROWS)) && (idle || !next.continuation);
+        boolean ready = next != null
+                && (due || next.sealed() || isFull(next, partition) || (idle && next.size() >= PROMPT_ROWS))
+                && (idle || !next.continuation);
         return ready ? queueOf(partition).poll() : null;
     }
 

@@ -49,6 +49,29 @@ class OutboxTest {
     }
 
     @Test
+    void batchesAreLargeOnlyWhileTheLaneAllowsIt() {
+        outbox.mergeUpTo(0, 1_000_000);
+        for (int sends = 0; sends < 100; sends++) {
+            send(1_000);
+        }
+        outbox.mergeUpTo(0, 0);
+        for (int sends = 0; sends < 20; sends++) {
+            send(1_000);
+        }
+
+        assertThat(batchSizes()).containsExactly(66_000, 34_000, 17_000, 3_000);
+    }
+
+    @Test
+    void aMiddlingBatchWaitsForTheTickOnlyBehindAnother() {
+        outbox.mergeUpTo(0, 1_000_000);
+        send(20_000);
+
+        assertThat(outbox.take(0, false, false)).isNull();
+        assertThat(outbox.take(0, false, true)).isNotNull();
+    }
+
+    @Test
     void aLargeSendStaysWhole() {
         send(100_000);
         send(1);

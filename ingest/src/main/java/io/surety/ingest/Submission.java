@@ -182,6 +182,8 @@ final class Submission {
                             ErrorCode.OVERLOADED,
                             "holds as many keys, or readings of open seconds, as the heap allows;"
                                     + " wait for seconds to close, or give the nodes more memory");
+                } else if (judged.rows().length == 0) {
+                    goOnWith(List.of());
                 } else {
                     read(judged);
                 }
@@ -196,7 +198,10 @@ final class Submission {
             late.add(new LateRows(machine, desk.details, ruling.unsaved(), closed, reader::requestRowOf));
         }
         int[] deferred = reader.deferred();
-        List<Deferred> parts = inParts(ruling.unsaved(), deferred, reader::requestRowOf);
+        goOnWith(inParts(ruling.unsaved(), deferred, reader::requestRowOf));
+    }
+
+    private void goOnWith(List<Deferred> parts) {
         judgeLateThen(() -> {
             if (!parts.isEmpty()) {
                 queued.addAll(parts.subList(1, parts.size()));

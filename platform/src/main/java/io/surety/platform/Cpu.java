@@ -13,7 +13,7 @@ public interface Cpu {
     }
 
     /**
-     * Runs a task here and now, and returns the CPU time that it took.
+     * Runs a task here and now, and returns how long it held its thread.
      *
      * @param heavy whether it is a slice of computing, which a simulation may make slow, or only bookkeeping
      */

@@ -3,7 +3,6 @@ package io.surety.platform.host;
 import com.sun.management.OperatingSystemMXBean;
 import io.surety.platform.Cpu;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
@@ -14,7 +13,6 @@ final class HostCpu implements Cpu {
     private static final Path KERNEL_TIMES = Path.of("/proc/stat");
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private long allTicks;
     private long idleTicks;
 
@@ -53,8 +51,8 @@ final class HostCpu implements Cpu {
 
     @Override
     public long timeNanos(Runnable task, boolean heavy) {
-        long startNanos = threads.getCurrentThreadCpuTime();
+        long startNanos = System.nanoTime();
         task.run();
-        return threads.getCurrentThreadCpuTime() - startNanos;
+        return System.nanoTime() - startNanos;
     }
 }

@@ -5,6 +5,7 @@ import com.sun.management.VMOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,6 +38,11 @@ public final class MarkingPacer {
 
     private static final String MIN_FREE = "MinHeapFreeRatio";
     private static final String MAX_FREE = "MaxHeapFreeRatio";
+
+    private static final List<GarbageCollectorMXBean> YOUNG_COLLECTORS =
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                    .filter(collector -> collector.getName().equals("G1 Young Generation"))
+                    .toList();
 
     private final long maxHeapBytes;
     private long liveBytes;
@@ -78,8 +84,7 @@ public final class MarkingPacer {
     }
 
     private static long youngCollections() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .filter(collector -> collector.getName().equals("G1 Young Generation"))
+        return YOUNG_COLLECTORS.stream()
                 .mapToLong(GarbageCollectorMXBean::getCollectionCount)
                 .sum();
     }
