@@ -1,0 +1,15 @@
+# One tick, and batches that are earned
+
+## The problem
+
+Live, the cost follows entries and not readings. At 400,000 readings a second three nodes slept 4,650 times a second. Each partition's batch left the client on its own timer,
+and so had its own wake-ups, envelopes, forces and commit notice. Flat out, the client's cap of 16,384 rows a batch (`3173bad9`) had cost a seventh to a fifth.
+
+## What changed
+
+| change | why in this form |
+| --- | --- |
+| A batch may grow to 65,536 rows, once its partition has answered sixteen times as many with no resend. | A plain revert would bring back the [cold start](cold-start-and-many-partitions.md) that the cap mended. A cold or struggling cluster never earns more than the old cap, and one resend goes back to it. |
+| The log is forced on the thread that wrote it. | That thread starts no write until the force ends anyway. |
+| A client's lanes tick together, and leaders linger until a tick of the wall clock. | The [redesign](the-redesign.md) made every batch wait for the node's tick, which doubled the acknowledgement's delay until the client aimed at it. Here a batch waits only if its partition has already proposed in this tick, so the protocol is unchanged. |
+| An entry that only adds readings has no commit notice. | Followers hear of it with the next append or beat. No result waits for them, since a close is still announced. |
