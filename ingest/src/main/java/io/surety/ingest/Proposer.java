@@ -54,7 +54,7 @@ final class Proposer {
     private int batchesInFlight;
     private boolean crowded;
     private int loneBatches;
-    private long lastBatchesTick;
+    private long lastBatchesMs;
     private boolean flushQueued;
     private Loop.@Nullable Timer linger;
     private boolean stopped;
@@ -65,7 +65,7 @@ final class Proposer {
         this.group = group;
         this.context = context;
         this.machine = machine;
-        lastBatchesTick = tickOf(clock.wallMs());
+        lastBatchesMs = clock.monotonicMs();
     }
 
     /** Until a batch is answered, entries let no slide close in which its rows wait for a loan. */
@@ -102,18 +102,13 @@ final class Proposer {
         if (queuedRows >= FULL_ROWS) {
             flushSoon();
         } else if (linger == null) {
-            long nowMs = clock.wallMs();
-            if (tickOf(nowMs) == lastBatchesTick && (crowded || ++loneBatches % PROBE_EVERY == 0)) {
-                linger = loop.schedule(LINGER_MS - Math.floorMod(nowMs, LINGER_MS), this::flush);
+            long waitMs = lastBatchesMs + LINGER_MS - clock.monotonicMs();
+            if (waitMs > 0 && (crowded || ++loneBatches % PROBE_EVERY == 0)) {
+                linger = loop.schedule(waitMs, this::flush);
             } else {
                 flushSoon();
             }
         }
-    }
-
-    /** Ticks go by the wall clock, so that all partitions' entries share their messages and forced writes. */
-    private static long tickOf(long wallMs) {
-        return Math.floorDiv(wallMs, LINGER_MS);
     }
 
     private void flushSoon() {
@@ -150,7 +145,7 @@ final class Proposer {
         }
         if (queuedBatches > 0) {
             crowded = queuedBatches > 1;
-            lastBatchesTick = tickOf(clock.wallMs());
+            lastBatchesMs = clock.monotonicMs();
         }
         queuedRows = 0;
         queuedBatches = 0;
