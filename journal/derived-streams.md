@@ -21,7 +21,7 @@ The restart harness was the other answer to the risk of key ids. No ids cross an
 
 A vertex was first allowed an edge from itself, to keep a table as periodic bases. That was dropped: a manual clock's jump of years would write a base for every five minutes of it.
 
-To test it, the whole-cluster simulation was changed for one run to send every exact keyed task with no fallback through a derived stream. Seeds 1 to 120 passed, with 270 splits, 48 empty disks and 48 old ones.
+To test it, the whole-cluster simulation was changed for one run to send every exact keyed task with no fallback through a derived stream. Seeds 1 to 120 passed, with 270 splits, 48 empty disks and 48 old ones in all. Not every seed has such a task.
 On three real nodes with 5,000 plugs, a shuffled median for each plug equalled the unshuffled one in all 38 results, through a pause, a kill and a lost disk. Its worst delay was 226 ms, against 196.
 
 ## Merge or shuffle
