@@ -107,6 +107,6 @@ The simulation's check was rewritten with the rule, and so shared its blind spot
 
 - **A fleet that has just come on.** The count was measured by the least of the first ten seconds. After `1, 1, 44, 42, ...` that is 1, so for 90 s no count was short, and a gap of a few seconds makes no key owe.
   Asking only for half of the least, without the margin, mended one seed. What mended all three is the release's own idea: go by the median, and take only falls for noise. A partition applies that to its own count.
-  With five seconds to go by, it held a fleet that sends in bursts of nine, so it needs ten. The four largest falls of a minute are left out, or one second that was mostly lost would hide the next.
+  With five seconds to go by, it held a fleet that sends in bursts of nine, so it needs ten unless most keys keep a rhythm (seed 2570). The four largest falls of a minute are left out, or one second that was mostly lost would hide the next.
   That alone held a fleet that had shrunk, so seconds that closed as low count as precedents. The thin first seconds of a stream must not (seed 984). The table above is from before this.
 - **A leader after a long outage** (seed 217). The hold had long expired, so it closed 13 empty seconds at once, just as their backlog began to arrive. A leader that finds an empty second overdue by more than the lateness now gives senders that long.

@@ -57,7 +57,9 @@ public final class HoldRule {
     }
 
     private static boolean hasFallen(Roll own, double below) {
-        return own.hasRoom() && countsTell(own) && own.before().isSuddenFall(own.readings(), below);
+        // A few seconds may be one burst of many, unless most keys have never had a longer gap.
+        boolean known = countsTell(own) || 2 * own.fleet().kept() > own.fleet().keys();
+        return own.hasRoom() && known && own.before().isSuddenFall(own.readings(), below);
     }
 
     private static boolean lacksKeys(Roll roll, double below) {

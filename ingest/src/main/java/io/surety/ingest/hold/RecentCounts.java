@@ -124,7 +124,7 @@ public final class RecentCounts {
      */
     boolean isSuddenFall(long count, double share) {
         long[] minute = Arrays.copyOfRange(counts, Math.max(0, counts.length - 60), counts.length);
-        if (minute.length < FEWEST_SECONDS) {
+        if (minute.length < FEWEST_SECONDS / 2) {
             return false;
         }
         double squares = IntStream.range(1, minute.length)
