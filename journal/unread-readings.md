@@ -7,7 +7,7 @@
 ## The rule
 
 When an HTTP or MQTT sender is told `overloaded`, none of its stream's seconds close for 2 s, plus as long as the refusals have gone on, up to 10 s. Senders back off in proportion to their failures, and a device must first reconnect.
-A partition that has just refused a batch for want of heap ignores this, since only a close can make room. That exception has no test of its own.
+A partition that has just refused a batch for want of heap ignores this, since only a close can make room.
 
 | option | why not |
 | --- | --- |

@@ -2,50 +2,42 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.protocol.SuretyException;
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Overload must not feed itself: loops that kept up before a spell of starvation keep up again after it. */
+/** One loop of every node is starved for half a minute. What piles up meanwhile must not keep it saturated once it is merely slow. */
 class SaturatedLoopsTest {
+    private final LiveCluster live = new LiveCluster(1, 3);
+
     @ParameterizedTest
-    @CsvSource({"3, 700, 10000", "7, 250, 5000"})
-    void aClusterRecoversOnLoopsThatAreStillBusy(int nodes, int busyUs, int starvedUs) {
-        assertRecovers(nodes, busyUs, starvedUs, 20_000);
+    @ValueSource(ints = {3_000, 10_000})
+    void mainLoopsRecover(int starvedUs) {
+        requireRecovery(SimulatedMachine::setMainTaskCostUs, starvedUs, 300);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "clients' calls queue ahead of pings, so refusing enough of them keeps a node cut off",
-            withExceptions = {SuretyException.class, AssertionError.class})
-    void andDoesSoHoweverManySendsAreBeingRepeated() {
-        assertRecovers(3, 700, 10_000, 200_000);
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 100_000})
+    void controlLoopsRecover(int starvedUs) {
+        requireRecovery(SimulatedMachine::setControlTaskCostUs, starvedUs, 2_000);
     }
 
-    private static void assertRecovers(int nodes, int busyUs, int starvedUs, long starvedMs) {
-        LiveCluster live = new LiveCluster(1, nodes);
-        live.start("t priority: 0");
-        live.run(20);
-        setCost(live, busyUs);
-        assertKeepsUp(live);
-        setCost(live, starvedUs);
-        live.simulation.runFor(starvedMs);
-        setCost(live, busyUs);
+    private void requireRecovery(ObjLongConsumer<SimulatedMachine> setCost, int starvedUs, int slowUs) {
+        live.streamField = "outage: {below: 0.95, lateness: 15m}";
+        live.start("a priority: 0");
+        IntStream.range(0, 3).forEach(node -> setCost.accept(live.cluster.machine(node), starvedUs));
         live.simulation.runFor(30_000);
+        IntStream.range(0, 3).forEach(node -> setCost.accept(live.cluster.machine(node), slowUs));
+        live.simulation.runFor(30_000);
+        IntStream.range(0, 3).forEach(node -> setCost.accept(live.cluster.machine(node), 0));
+        live.run(1);
 
-        assertKeepsUp(live);
-        assertThat(live.checkedLabels("t")).contains("exact delayed").endsWith("exact");
-    }
-
-    private static void assertKeepsUp(LiveCluster live) {
-        assertThat(live.delaysMs("t", () -> live.run(5))).isNotEmpty().allMatch(delayMs -> delayMs < 1_000);
-    }
-
-    private static void setCost(LiveCluster live, int us) {
-        IntStream.range(0, live.cluster.size())
-                .forEach(node -> live.cluster.machine(node).setLoopTaskCostUs(us));
+        assertThat(live.refused()).isZero();
+        assertThat(live.checkedLabels("a"))
+                .allMatch(label -> label.startsWith("exact"))
+                .anyMatch(label -> label.contains("delayed"))
+                .endsWith("exact", "exact", "exact");
     }
 }

@@ -17,6 +17,7 @@ final class SimulatedLoop implements Loop {
     private final Buffers buffers = new Buffers();
     private boolean turnDue;
     private long stalledUntilUs;
+    private long taskCostUs;
 
     SimulatedLoop(SimulatedProcess process, EventQueue events, RandomGenerator random) {
         this.process = process;
@@ -54,6 +55,10 @@ final class SimulatedLoop implements Loop {
         stalledUntilUs = Math.max(stalledUntilUs, events.usAfter(ms));
     }
 
+    void setTaskCostUs(long us) {
+        taskCostUs = us;
+    }
+
     void occupy(long us) {
         stalledUntilUs = Math.max(stalledUntilUs, events.nowUs()) + us;
     }
@@ -70,6 +75,7 @@ final class SimulatedLoop implements Loop {
             awaitTurn(stalledUntilUs);
         } else {
             process.run(this, tasks.remove());
+            occupy(taskCostUs);
             turnDue = false;
             if (!tasks.isEmpty()) {
                 awaitTurn(events.nowUs());

@@ -127,6 +127,20 @@ public final class SimulatedMachine {
         return loopTaskCostUs;
     }
 
+    /** Sets the time of every task of the running process's main loop, so that it can saturate. */
+    public void setMainTaskCostUs(long us) {
+        if (process != null) {
+            process.mainLoop().setTaskCostUs(us);
+        }
+    }
+
+    /** The same for its control loop. */
+    public void setControlTaskCostUs(long us) {
+        if (process != null) {
+            process.controlLoop().setTaskCostUs(us);
+        }
+    }
+
     long taskCostUs(boolean heavy) {
         return heavy ? taskCostUs : lightTaskCostUs;
     }

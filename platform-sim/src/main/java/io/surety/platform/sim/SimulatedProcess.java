@@ -160,7 +160,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public Loop mainLoop() {
+    public SimulatedLoop mainLoop() {
         return loops.get(MAIN_LOOP);
     }
 
@@ -170,7 +170,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public Loop controlLoop() {
+    public SimulatedLoop controlLoop() {
         return loops.get(CONTROL_LOOP);
     }
 
