@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** From open readings of every kind to a block, and back. */
 class BlockFormatTest {
+    private static final int SMALL_SLIDES = 300;
+
     private final Buffers buffers = new Buffers();
 
     @Test
@@ -117,11 +119,12 @@ class BlockFormatTest {
     }
 
     private static void forRandomSlides(BiConsumer<Random, ReadingBatch> check) {
-        for (int seed = 0; seed < 250; seed++) {
+        for (int seed = 0; seed < SMALL_SLIDES + 2; seed++) {
             Random random = new Random(seed * 0x9E3779B97F4A7C15L);
             StreamSchema schema = SampleReadings.schema(random.nextInt(3), random.nextBoolean());
+            int rows = seed < SMALL_SLIDES ? 1 + random.nextInt(seed % 2 == 0 ? 5000 : 150) : 300_000;
             try {
-                check.accept(random, SampleReadings.of(random, schema, 1 + random.nextInt(seed % 2 == 0 ? 5000 : 150)));
+                check.accept(random, SampleReadings.of(random, schema, rows));
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed, e);
             }
