@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyedOperatorsTest {
@@ -95,8 +96,10 @@ class KeyedOperatorsTest {
                 .containsAll(changes.feeds().getFirst().upserted());
     }
 
-    @Test
-    void aDriftingThresholdReadsWhatItCrossesAndNotTheWindow() {
+    /** A global of the same window is not expected to leap, so its index starts narrow and is widened from the blocks. */
+    @ParameterizedTest
+    @CsvSource({"1, 3", "300, 4"})
+    void aDriftingThresholdReadsWhatItCrossesAndNotTheWindow(long globalSeconds, long mostPasses) {
         int perSlide = 200;
         int seconds = 600;
         SplittableRandom random = new SplittableRandom(1);
@@ -111,7 +114,8 @@ class KeyedOperatorsTest {
                             .toList());
             globals.put(slide, new Globals(List.of(slide * 1_000_000 / seconds), 0, 0, null));
         }
-        QueryPlan plan = Plans.of(1, List.of(Plans.byKey(300, Kind.QUANTILE_EXCEEDS, Plans.LOAD)));
+        QueryPlan plan = Plans.withGlobalOver(
+                globalSeconds, Plans.of(1, List.of(Plans.byKey(300, Kind.QUANTILE_EXCEEDS, Plans.LOAD))));
         Scenario scenario = new Scenario(slides, globals, 0, seconds);
         SampleBlocks blocks = new SampleBlocks(slides, 0, random, 0);
         KeyedOperators operators =
@@ -123,7 +127,7 @@ class KeyedOperatorsTest {
             operators.prepare();
         }
         // Entering and expiry alone read 1.5 times the stream, and one scan of the window reads half of it.
-        assertThat(blocks.readingsRead()).isLessThan(3L * perSlide * seconds);
+        assertThat(blocks.readingsRead()).isLessThan(mostPasses * perSlide * seconds);
     }
 
     @Test
