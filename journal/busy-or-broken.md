@@ -43,7 +43,7 @@ I first took the flat-out rows for live ones. `bench steady` replays until it re
 
 ## A collapse, in the simulation
 
-A machine can now charge a fixed time for each task of its main and control loops. `SaturatedLoopsTest` starves every node for 20 s, and then returns to a cost at which they had kept up.
+A machine can now charge a fixed time for each task of its main and control loops. `StarvationTest` starves every node for 20 s, and then returns to a cost at which they had kept up.
 
 | nodes, and µs a task | result delay before, ms | 30 s after |
 | --- | --- | --- |
