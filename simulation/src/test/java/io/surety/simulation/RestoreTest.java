@@ -16,14 +16,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nodes go back to backups that do not fit together, and must still give the results of the readings that they hold. */
 class RestoreTest extends Restoring {
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void feedsThatWereCopiedAfterTheLogsAreNotBelieved(long seed) {
+    @CsvSource({"1, 5", "2, 5", "3, 5", "1, 6", "2, 7"})
+    void feedsThatWereCopiedAfterTheLogsAreNotBelieved(long seed, int pauseAt) {
         start(seed, 3);
         send(0, 5, 1);
         List<SimulatedDisk.Copy> early = backUp();
+        if (pauseAt > 5) {
+            send(5, pauseAt, 1_000);
+        }
         // Long enough for checkpoints to be taken.
         cluster.simulation().runFor(20_000);
-        send(5, 15, 1_000);
+        send(pauseAt, 15, 1_000);
         List<SimulatedDisk.Copy> late = backUp();
         restartAll(node -> cluster.machine(node).disk().restore(early.get(node).with("feeds/", late.get(node))));
         cluster.awaitServing();
