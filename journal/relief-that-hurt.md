@@ -21,6 +21,8 @@ A source that has never caught up says yes if it has made a slide and is not beh
 
 The other two were not built. `LoadingSourceTest` has both orders of restart and relief. In each, the task made no progress to speak of in 20 s before.
 
+Its first version passed by luck. Higher priorities filled the loaded nodes, so on nine seeds of twelve the task stood still for want of CPU. With room for it there, both cases pass on three seeds, and all six fail if the source always says yes.
+
 ## Cost
 
 One small call a slide for each copying replica, only in an overload. While a source loads, up to three replicas load side by side.

@@ -36,6 +36,7 @@ So the collapse is gone, but the target of half of capacity is missed. Of each n
 
 ## What is left
 
-- With the fix in, delaying a connection's repeated 429 gave 50 to 110 in place of 20 to 50. That is one run, and only the other was being profiled, so it is not in. With 64 senders, too few to be refused, the figure was 10 to 230.
+- With the fix in, delaying a connection's repeated 429 gave 50 to 110 in place of 20 to 50. That is one run, and only the other was being profiled, so it is not in. With 64 senders, too few to be refused, the figure was 10 to 230, in a run that a stall of the whole machine had hit earlier.
+- MQTT has no such allowance. In the cold start it saved 159,000 readings in about 50 s, and gave up on 100,000 messages. It should probably stop reading its sockets instead.
 - Without `outage`, a Java sender that drops nothing still [reaches zero](goodput.md#where-it-still-reaches-zero). The core saved about 0.9 million a second, and when offered 5 million it refused them all.
 - Saturated main and control loops showed no such feedback in the simulation. `SaturatedLoopsTest` passed with no change. A main loop at 1 ms a task does not saturate. A longer starvation [does feed itself](busy-or-broken.md#a-collapse-in-the-simulation).
