@@ -67,7 +67,7 @@ Its third run waited 186 CPU-seconds for a crowded host. Blocks include the keye
 | **together** | **114, 93, 88** | **54, 52, 72** |
 | million readings per CPU-second | 1.42, 1.68, 1.73 | 1.81, 1.87, 1.29 |
 
-**The goal was 12, and is missed.** That machine is slower than the kind on which the goal was set, where these stages took 46 to 51. On a very busy one of that kind, one profile of `595071bd` gave:
+**The goal was 12, and is missed.** That machine, a Zen 3 with no AVX-512, is slower than the kind on which the goal was set, where these stages took 46 to 51. On a very busy one of that kind, one profile of `595071bd` gave:
 
 | | ns | the largest parts |
 | --- | --- | --- |

@@ -48,8 +48,18 @@ ns a value, on 1,024 values in the cache, of which 60% are not 0. One Zen 5 core
 
 The compiler vectorises `widen` by itself, and `narrow` better than we do on AVX2. `pack` is the gain still to be had: 0.6 ns a reading on `moving`, and 2 on `messy`.
 
-**A flag does not stand in for another processor.** On a second EPYC, whose generation was not recorded, `expand` was the dearest method of judging, blocks and counts: 4.6 to 6.4 ns a reading, against 1.1 here.
-On AVX2 the JVM makes a mask from bits with `PDEP`, which Zen 2 runs in microcode. That is the likely cause, and was not proven. Four-lane vectors now permute by tables (`0b60cf5d`).
-Here that took `compress` from 0.39 to 0.29, and `expand` from 0.37 to 0.33.
+**A flag does not stand in for another processor.** On a Zen 3, which has only AVX2, `expand` was the dearest method of judging, blocks and counts: about 5 ns a reading, against 1.1 here.
+The JVM makes a mask from bits with `PDEP` there, so four-lane vectors now permute by tables. Flat out on that machine, alternately:
+
+| | masks, `9ce3447a` | tables, `0b60cf5d` |
+| --- | --- | --- |
+| `expand`, ns a reading | 5.3, 5.5, 5.2 | 4.0, 3.5, 3.2 |
+| all of blocks | 30.5, 31.0, 26.4 | 25.8, 24.6, 23.3 |
+| million readings per CPU-second | 1.76, 1.47, 1.82 | 1.70, 1.86, 1.97 |
+
+**Wrong guess:** that it was a Zen 2, whose `PDEP` is microcode, and that tables would remove nearly all of it. `expand` still takes three times as long there, and `unpack` twice. The cause was not found.
+
+**Twins hide a lost kernel.** A merge in `12fe23dd` dropped the vector `markPositive` and `markShares`, and every test passed, since the plain ones give the same answers. A profile found it.
+They took about 9 ns a reading in the runs above, and are also missing from the figures in [tiles](tiles.md).
 
 Nothing has run on Arm. With 128-bit vectors a node keeps the plain loops.
