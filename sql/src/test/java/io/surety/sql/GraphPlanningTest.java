@@ -34,6 +34,7 @@ class GraphPlanningTest {
             SELECT home, window_end FROM outliers_1h WHERE share > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT home FROM outliers_1h AS a LEFT JOIN outliers_1h AS b USING (window_end, home) WHERE home > 3 | TaskRows BY_KEY (window_time home), KeyJoin BY_KEY BY_KEY (window_time home)
             SELECT fuse FROM (SELECT window_end, home / 10 AS block FROM outliers_1h) AS o JOIN homes $AT o.window_end ON block = home | TaskRows BY_KEY (window_time home), TaskRows BY_KEY (window_time block_0 has block_0 home), TableJoin BY_KEY BY_KEY (window_time home fuse has fuse)
+            SELECT region, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT ts AS h ON r.home = h.home AND plug > 0 JOIN feeders $AT ts USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder plug present), TableJoin LOCAL BROADCAST (ts region feeder feeder plug present)
             SELECT fleet_median FROM fleet_24h | TaskRows BY_KEY (window_time present fleet_median has fleet_median)
             SELECT home FROM HOP(TABLE outliers_1h, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE) GROUP BY window_end, home HAVING MIN(share) > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT o.home, feeder FROM outliers_1h AS o LEFT JOIN homes $AT o.window_end AS h ON o.home = h.home | TaskRows BY_KEY (window_time home), TableJoin BY_KEY BY_KEY (window_time home feeder)

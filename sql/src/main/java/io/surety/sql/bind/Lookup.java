@@ -55,10 +55,10 @@ final class Lookup {
         List<Cell> soughtKey = new ArrayList<>();
         Map<Expression, Expression> equals = new HashMap<>();
         for (Field key : sought.keys()) {
-            Cell own = cellEqualTo(key, rest, ofWhere);
-            ownKey.add(own);
+            Expression own = equalOf(key, rest, ofWhere);
+            ownKey.add(Objects.requireNonNull(cellUnder(own)));
             soughtKey.add(Objects.requireNonNull(sought.frame().origin().cellOf(key.value())));
-            equals.put(shifted(key.value()), own.expression());
+            equals.put(shifted(key.value()), own);
         }
         Frame frame = rows.relation()
                 .frame()
@@ -82,23 +82,37 @@ final class Lookup {
         return swapped ? other.beside(rows, result) : rows.beside(other, result);
     }
 
-    /** Takes the equality that gives a key out of the conditions. */
-    private Cell cellEqualTo(Field key, List<Expression> conditions, List<Expression> ofWhere) {
+    /** The column that a key equals. The equality leaves the conditions, unless the lookup alone would not ensure it. */
+    private Expression equalOf(Field key, List<Expression> conditions, List<Expression> ofWhere) {
         Expression wanted = shifted(key.value());
         for (Expression condition :
                 Stream.concat(conditions.stream(), ofWhere.stream()).toList()) {
             if (condition instanceof Expression.Call call
                     && call.operator() == Operator.EQUAL
                     && call.operands().contains(wanted)) {
-                Cell own = origin.cellOf(call.operands().get(1 - call.operands().indexOf(wanted)));
-                if (own != null && own.value().type().scale() == wanted.type().scale()) {
-                    conditions.remove(condition);
+                Expression own = call.operands().get(1 - call.operands().indexOf(wanted));
+                if (cellUnder(own) != null
+                        && own.type().scale() == wanted.type().scale()) {
+                    if (origin.cellOf(own) != null) {
+                        conditions.remove(condition);
+                    }
                     return own;
                 }
             }
         }
         throw new Refusal("a join must be on the right side's whole key, so " + key.name()
                 + " must equal a column of the left side that has its type");
+    }
+
+    /** Sees through the further condition of an earlier LEFT JOIN. */
+    private @Nullable Cell cellUnder(Expression column) {
+        Cell cell = origin.cellOf(column);
+        return cell == null
+                        && column instanceof Expression.Call call
+                        && call.operator() == Operator.CASE
+                        && call.isOrIsNull(call.operands().get(1))
+                ? cellUnder(call.operands().get(1))
+                : cell;
     }
 
     /** A column that is null where a row has no match. One with a flag of its own is so already. */
