@@ -39,3 +39,6 @@ What a port refuses unread [holds every second](unread-readings.md). What an MQT
 
 Seed 621 failed `OnlyShortSecondsAreHeld` before this change. The check took a leader that had saved a reading to have worked for another 500 ms. That one was killed 100 ms after its election, while it waited 250 ms for peers that had no leader.
 The check now drops such a witness if a fault struck in those 500 ms.
+
+Two of 700 later seeds failed it for holds that the manual describes. In 3778 a notice held the second, which the check knew nothing of. In 3689 a second that began during a hold waited for its own backlog, after the short one had passed its deadline.
+The check now allows both. Neither lost or miscounted a reading.

@@ -25,6 +25,12 @@ final class OnlyShortSecondsAreHeld {
     /** In this time a leader that works has asked its peers about a second, and logged its close. */
     private static final int DECISION_MS = 500;
 
+    private static final int SLOW_MS = 500;
+    private static final int NODE_PATIENCE_MS = 2_000;
+
+    /** A notice lasts 2 s, and then the close must be decided. */
+    private static final int NOTICE_MS = 2_000 + DECISION_MS;
+
     private final Evidence evidence;
     private final History history;
     private final Outage outage;
@@ -57,18 +63,35 @@ final class OnlyShortSecondsAreHeld {
         if (attempt.verdict() == Verdict.SAVED
                 && attempt.earliestClockMs() >= LateReadingsAreRefused.dueAtMs(history, attempt.slide())) {
             Place place = Place.of(history, attempt.reading(), attempt.slide());
-            long oldest = Math.floorDiv(attempt.earliestClockMs() - outage.latenessMs(), 1000);
+            // A second that began during a hold may wait for its own backlog until its own deadline.
+            long oldest = Math.floorDiv(attempt.earliestClockMs() - 2 * outage.latenessMs(), 1000);
             CHECK.require(
                     LongStream.rangeClosed(oldest, attempt.slide())
                                     .anyMatch(slide -> maybeShort.computeIfAbsent(
                                             Place.of(history, attempt.reading(), slide), this::mayHaveBeenShort))
                             || mayHaveBeenImporting(place.partition(), attempt.earliestClockMs())
+                            || mayHaveBeenHeldUp(attempt)
                             || !hadTimeToClose(attempt, place),
                     "%s was saved past the lateness, though no second up to %s was short of %s",
                     attempt,
                     place,
                     mostUsual(place));
         }
+    }
+
+    /** Whether a node may lately have given notice that a reading of this second or an earlier one was slow. */
+    private boolean mayHaveBeenHeldUp(Attempt attempt) {
+        return history.attempts.stream().anyMatch(other -> {
+            long sentMs = other.earliestClockMs() + History.CLOCK_ERROR_MS;
+            long endedMs = other.verdict() == null
+                    ? sentMs + NODE_PATIENCE_MS
+                    : other.latestClockMs() - History.CLOCK_ERROR_MS;
+            return other.slide() <= attempt.slide()
+                    && sentMs + SLOW_MS <= Math.min(endedMs, attempt.latestClockMs())
+                    && endedMs + NOTICE_MS >= attempt.earliestClockMs()
+                    && Place.of(history, other.reading(), other.slide())
+                            .equals(Place.of(history, attempt.reading(), other.slide()));
+        });
     }
 
     /** Until a leader has logged its close, a second takes readings. One that saved a reading was at work until the next fault. */
