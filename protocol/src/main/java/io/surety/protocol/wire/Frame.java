@@ -18,7 +18,12 @@ import java.util.OptionalLong;
  * @param requestId chosen by the sender and repeated in the reply
  */
 public record Frame(long requestId, Message message) {
-    public static final int VERSION = 1;
+    /** Of requests. Version 1 lacks only {@link Message.Waiting}. */
+    public static final int VERSION = 2;
+
+    /** Replies have not changed since, so senders of every version can read them. */
+    private static final int FIRST_VERSION = 1;
+
     public static final int LENGTH_BYTES = 4;
 
     /** The most bytes after a frame's length. */
@@ -47,7 +52,11 @@ public record Frame(long requestId, Message message) {
 
     /** The whole frame, length included. */
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().putInt(0).putByte(VERSION).putVarint(requestId);
+        int version = switch (message) {
+            case Message.Pong _, Message.Route _, Message.Judged _, Message.Failure _ -> FIRST_VERSION;
+            default -> VERSION;
+        };
+        ByteWriter out = new ByteWriter().putInt(0).putByte(version).putVarint(requestId);
         switch (message) {
             case Message.Ping _ -> out.putByte(PING);
             case Message.Pong _ -> out.putByte(PONG);
@@ -136,7 +145,7 @@ public record Frame(long requestId, Message message) {
     /** Reads a frame only as far as its id, which is enough to refuse it. */
     public static long readRequestId(ByteReader in) {
         int version = in.getByte();
-        if (version != VERSION) {
+        if (version < FIRST_VERSION || version > VERSION) {
             throw new MalformedBytesException("protocol version " + version + " is not the supported " + VERSION);
         }
         return in.getVarint();

@@ -44,6 +44,15 @@ class FrameTest {
                     new Verdicts.Builder().add(2, Verdict.LATE, "closed").build(5)),
             new Message.Failure(ErrorCode.OVERLOADED, "full"));
 
+    @Test
+    void aSenderOfTheFirstVersionIsUnderstoodAndAnsweredInIt() {
+        byte[] request = afterLength(new Message.FindRoute("readings", true));
+        assertThat(request[0]).isEqualTo((byte) 2);
+        request[0] = 1;
+        assertThat(Frame.decode(request).message()).isEqualTo(new Message.FindRoute("readings", true));
+        assertThat(afterLength(new Message.Pong())[0]).isEqualTo((byte) 1);
+    }
+
     private static byte[] afterLength(Message message) {
         byte[] bytes = new Frame(300, message).encode();
         return Arrays.copyOfRange(bytes, Frame.LENGTH_BYTES, bytes.length);
