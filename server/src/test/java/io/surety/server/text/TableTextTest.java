@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nulls and missing times in a table's text. */
 class TableTextTest {
@@ -38,6 +40,19 @@ class TableTextTest {
             NDJSON | {"since":2,"home":1,"feder":"a","fuse":null}          | column feeder: is missing beside a field that names no column
             """)
     void onlyValuesMayBeNull(TextReader.Format format, String lines, String expected) throws IOException {
+        assertThat(firstRow(format, lines)).startsWith(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its first line, though too short, is taken for a row",
+            withExceptions = AssertionError.class)
+    void aQuotedTextOfTwoLinesMayComeBeforeAnotherValue() throws IOException {
+        assertThat(firstRow(TextReader.Format.CSV, "since,home,feeder,fuse/2,1,\"north/gate\",3/"))
+                .isEqualTo("2000 1 north\ngate 3");
+    }
+
+    private static String firstRow(TextReader.Format format, String lines) throws IOException {
         Text text = new Text(
                 format,
                 () -> new ByteArrayInputStream(lines.replace('/', '\n').getBytes(StandardCharsets.UTF_8)),
@@ -48,7 +63,7 @@ class TableTextTest {
         series.stampWith(7);
         Chunk chunk = series.open(0, text.content().open()).read(9);
         ReadingBatch rows = ReadingBatch.decode(HOMES, chunk.readings().encode());
-        String found = rows.size() == 0
+        return rows.size() == 0
                 ? chunk.invalid().getFirst().detail()
                 : IntStream.range(0, 4)
                         .mapToObj(column -> rows.isNull(0, column)
@@ -57,6 +72,5 @@ class TableTextTest {
                                         .getFirst()
                                         .toString())
                         .collect(Collectors.joining(" "));
-        assertThat(found).startsWith(expected);
     }
 }
