@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/loading-files.md, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -124,6 +125,29 @@ class LoadingFilesTest {
                             "1800000060,,2,6,exact,0,1",
                             "1800000060,cy,4,,exact,0,1",
                             "1800000060,al,8,40,exact,0,1");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the export's stamp is still ahead when its load ends",
+            withExceptions = AssertionError.class)
+    void aCorrectionThatIsLoadedAfterALargeExportHolds() throws IOException, InterruptedException {
+        List<String> export = new ArrayList<>(List.of("meter,owner,rate,notes"));
+        IntStream.range(0, 2_000).forEach(meter -> export.add("m" + meter + ",old,1," + "n".repeat(10_000)));
+        Files.write(dir.resolve("export.csv"), export);
+        Files.writeString(dir.resolve("correction.csv"), "meter,owner,rate\nm1,new,1\n");
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply(JOINED.replace("manual", "wall").replace("MINUTE", "SECOND"), false);
+            run(site, "ingest owners export.csv");
+            run(site, "ingest owners correction.csv");
+            long second = System.currentTimeMillis() / 1_000 + 9;
+            Files.writeString(dir.resolve("a.csv"), "ts,meter,load\n" + second + ",m1,1\n");
+            run(site, "ingest s a.csv");
+            assertThat(run(site, "results bills --limit 1 --format csv --from " + (second + 1))
+                            .lines()
+                            .skip(1))
+                    .containsExactly((second + 1) + ",new,1,1,exact,0,1");
         }
     }
 
