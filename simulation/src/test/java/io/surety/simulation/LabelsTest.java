@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Labels in the corners where they could flatter a result. Nodes n5 and n6 hold a partition, and no control replica. */
@@ -39,6 +40,29 @@ class LabelsTest {
         assertThat(rows).isLessThan(550);
         assertThat(tolerant.at("/quality/coverage").asDouble()).isBetween(rows / 600.0 - 0.05, rows / 600.0 + 0.05);
         assertThat(tolerant.get("slide_readings").asInt()).isEqualTo(rows * Homes.PLUGS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the reader's progress is taken for the partition's", withExceptions = AssertionError.class)
+    void aHeldPartitionGoesOnThoughAReaderOfWithheldRowsHasLeftItBehind() {
+        Homes homes = new Homes(1, 3);
+        homes.apply(
+                ", partitions: 8, outage: {below: 0.99, lateness: 20s}",
+                Homes.task("t", SUMS, ", fallback: {min_coverage: 0.1}"),
+                Homes.task("reader", "SELECT home, s FROM t", ", fallback: {inherit: true}"));
+        homes.keepSending();
+        homes.run(20);
+        homes.count -= 4;
+        homes.run(3);
+        homes.count += 4;
+        homes.run(40);
+
+        assertThat(IntStream.range(0, 3))
+                .allSatisfy(
+                        node -> assertThat(homes.cluster.status(node).reasons()).isEmpty());
+        List<JsonNode> results = homes.results("reader", homes.now() - 45, homes.now() - 5);
+        assertThat(results).anyMatch(result -> !result.at("/quality/complete").asBoolean());
+        assertThat(results.getLast().get("rows")).hasSize(homes.count);
     }
 
     @Test
