@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Labels in the corners where they could flatter a result. Nodes n5 and n6 hold a partition, and no control replica. */
@@ -43,7 +42,6 @@ class LabelsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the reader's progress is taken for the partition's", withExceptions = AssertionError.class)
     void aHeldPartitionGoesOnThoughAReaderOfWithheldRowsHasLeftItBehind() {
         Homes homes = new Homes(1, 3);
         homes.apply(

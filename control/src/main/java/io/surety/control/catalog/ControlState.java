@@ -190,7 +190,8 @@ public record ControlState(
         }
         for (VertexEntry vertex : map.verticesBeside(stream.id())) {
             long safe = markOf(FeedId.vertex(vertex.id(), 0)).safe();
-            closed = safe > vertex.startAt(partition) ? Math.max(closed, safe) : closed;
+            closed =
+                    vertex.vertex().readsBlocks() && safe > vertex.startAt(partition) ? Math.max(closed, safe) : closed;
         }
         return closed > partition.after() ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
     }
