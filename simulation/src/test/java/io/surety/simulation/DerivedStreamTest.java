@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -94,6 +95,45 @@ class DerivedStreamTest {
         homes.run(15);
 
         assertThat(agreed(first)).isNotEmpty();
+    }
+
+    /** Both readers take the same columns, so they share a vertex, and each has its own derived stream. */
+    @Test
+    @ExpectedToFail(
+            value = "the new stream asks for slides that the vertex has dropped",
+            withExceptions = AssertionError.class)
+    void aLaterStreamStartsOnASharedVertexThatHasDroppedItsFirstSlides() {
+        String sums = Homes.task("sums", "SELECT home, SUM(load) AS s FROM HOP GROUP BY window_end, home", "");
+        String earlier = Homes.task(
+                        "earlier",
+                        "SELECT home, s, v FROM sums LEFT JOIN a FOR SYSTEM_TIME AS OF sums.window_end ON home = k",
+                        "")
+                + "\ntables: {a: {columns: {since: TIMESTAMP, k: BIGINT, v: BIGINT}, time: since, key: [k], lateness: 3s}}";
+        String later = Homes.task("later", """
+            SELECT COUNT(*) AS n, MIN(s) AS m \
+            FROM hop(TABLE sums, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND) GROUP BY window_end, home""", "");
+        homes = new Homes(1, 3);
+        homes.apply(", partitions: 1, remember: 5s", sums, earlier);
+        homes.keepSending();
+        homes.run(150);
+        // Slides go a file at a time. A disk that has been refilled has none from before the floor.
+        for (int node = 2; node >= 0; node--) {
+            homes.cluster.machine(node).powerLoss();
+            homes.cluster.machine(node).disk().wipe();
+            homes.cluster.restart(node);
+            homes.cluster.awaitServing();
+            homes.run(5);
+        }
+        homes.apply(", partitions: 1, remember: 5s", sums, later, earlier);
+        homes.run(20);
+
+        assertThat(homes.status("later").newest())
+                .as("%s", homes.status("later"))
+                .isNotNull();
+        assertThat(homes.results("later", homes.now() - 15, homes.now() - 5))
+                .allSatisfy(result -> assertThat(result.get("rows"))
+                        .hasSize(homes.count)
+                        .allMatch(row -> row.get(0).asLong() == 3));
     }
 
     @Test
