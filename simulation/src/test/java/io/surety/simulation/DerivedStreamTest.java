@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -97,11 +96,8 @@ class DerivedStreamTest {
         assertThat(agreed(first)).isNotEmpty();
     }
 
-    /** Both readers take the same columns, so they share a vertex, and each has its own derived stream. */
+    /** Both readers take the same columns, so they share a vertex. */
     @Test
-    @ExpectedToFail(
-            value = "the new stream asks for slides that the vertex has dropped",
-            withExceptions = AssertionError.class)
     void aLaterStreamStartsOnASharedVertexThatHasDroppedItsFirstSlides() {
         String sums = Homes.task("sums", "SELECT home, SUM(load) AS s FROM HOP GROUP BY window_end, home", "");
         String earlier = Homes.task(

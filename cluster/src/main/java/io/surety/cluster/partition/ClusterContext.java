@@ -94,6 +94,10 @@ final class ClusterContext implements PartitionContext {
         }
     }
 
+    long blocksFloor() {
+        return blocksFloor;
+    }
+
     StreamEntry stream() {
         return stream;
     }

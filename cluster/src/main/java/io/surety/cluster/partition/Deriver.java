@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds one partition of a derived stream. Its leader pulls the rows of its keys from the vertex, and logs them, so every
@@ -33,12 +35,22 @@ final class Deriver {
     private final Nudge work;
     private final Inlet inlet;
 
+    /** No task reads the slides up to this one. A vertex that is older than the stream may have dropped them. */
+    private final LongSupplier floor;
+
     /** The slides up to this one come from the partition that it was split from. */
     private long parentsThrough;
 
     private boolean logging;
 
-    Deriver(NodeServices services, Loop loop, Partition partition, PartitionEntry entry, String vertex) {
+    Deriver(
+            NodeServices services,
+            Loop loop,
+            Partition partition,
+            PartitionEntry entry,
+            String vertex,
+            LongSupplier floor) {
+        this.floor = floor;
         this.links = services.links();
         this.loop = loop;
         this.partition = partition;
@@ -69,7 +81,7 @@ final class Deriver {
             inlet.close();
             return;
         }
-        Delivery pulled = logging ? null : inlet.past(closed);
+        Delivery pulled = logging ? null : slidesPast(closed);
         if (pulled == null) {
             return;
         }
@@ -85,6 +97,11 @@ final class Deriver {
             return partition.takeIn(next);
         });
         Async.when(loop, logged, _ -> done.run(), _ -> loop.schedule(RETRY_MS, done));
+    }
+
+    private @Nullable Delivery slidesPast(long closed) {
+        long unread = floor.getAsLong();
+        return closed < unread ? new Delivery(closed, unread, List.of()) : inlet.past(closed);
     }
 
     /** As many batches as fit an entry, but for the first {@code logged} rows, which earlier entries had. */

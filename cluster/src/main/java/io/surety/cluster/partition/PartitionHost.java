@@ -102,7 +102,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream, entry, partition);
         StreamDefinition.Derivation derivation = stream.definition().derivation();
-        this.deriver = derivation == null ? null : new Deriver(services, loop, partition, entry, derivation.vertex());
+        this.deriver = derivation == null
+                ? null
+                : new Deriver(services, loop, partition, entry, derivation.vertex(), context::blocksFloor);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, batches::call, send -> {
