@@ -109,6 +109,9 @@ final class IngestCommand implements Callable<Integer> {
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
+                TableStamp stamp = writer.schema().ofTable() && !replay
+                        ? TableStamp.of(streamIn(Documents.status(api)), writer.schema(), sources)
+                        : null;
                 readAll(
                         sources,
                         load,
@@ -116,11 +119,11 @@ final class IngestCommand implements Callable<Integer> {
                         status.streams().stream()
                                 .anyMatch(each -> each.name().equals(stream)
                                         && each.clock().equals("wall")),
-                        writer.schema().ofTable() && !replay
-                                ? OptionalLong.of(
-                                        TableStamp.timeMs(streamIn(Documents.status(api)), writer.schema(), sources))
-                                : OptionalLong.empty());
+                        stamp == null ? OptionalLong.empty() : OptionalLong.of(stamp.timeMs()));
                 load.finish();
+                if (stamp != null) {
+                    stamp.awaitPassing();
+                }
             } catch (SuretyException e) {
                 if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
                     System.err.println(

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/loading-files.md, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -129,9 +128,6 @@ class LoadingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the export's stamp is still ahead when its load ends",
-            withExceptions = AssertionError.class)
     void aCorrectionThatIsLoadedAfterALargeExportHolds() throws IOException, InterruptedException {
         List<String> export = new ArrayList<>(List.of("meter,owner,rate,notes"));
         IntStream.range(0, 2_000).forEach(meter -> export.add("m" + meter + ",old,1," + "n".repeat(10_000)));

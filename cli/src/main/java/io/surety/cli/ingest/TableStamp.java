@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The one time that a load gives to a table's rows that have none, so that they all take effect together. */
 public final class TableStamp {
@@ -16,10 +17,16 @@ public final class TableStamp {
 
     private static final long START_MS = 1_000;
 
-    private TableStamp() {}
+    private final long timeMs;
+    private final long passesAtNanos;
+
+    private TableStamp(long nowMs, long leadMs) {
+        timeMs = nowMs + leadMs;
+        passesAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leadMs);
+    }
 
     /** The table's clock. Under the wall's it is put forward, within {@code ahead}, if the load may outlast the lateness. */
-    public static long timeMs(ClusterStatus.StreamStatus table, StreamSchema schema, List<Source> sources)
+    public static TableStamp of(ClusterStatus.StreamStatus table, StreamSchema schema, List<Source> sources)
             throws IOException {
         BigDecimal now = table.now();
         if (now == null) {
@@ -30,6 +37,15 @@ public final class TableStamp {
             loadMs += source.live() ? 0 : Files.size(Path.of(source.path())) / BYTES_PER_MS;
         }
         long leadMs = table.clock().equals("wall") ? Math.clamp(loadMs - schema.latenessMs(), 0, schema.aheadMs()) : 0;
-        return now.movePointRight(3).longValue() + leadMs;
+        return new TableStamp(now.movePointRight(3).longValue(), leadMs);
+    }
+
+    public long timeMs() {
+        return timeMs;
+    }
+
+    /** Until then, a later change would get an earlier time, and this load's rows would undo it. */
+    public void awaitPassing() throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(passesAtNanos - System.nanoTime());
     }
 }
