@@ -85,7 +85,12 @@ final class CsvReadings implements TextReader {
             RowBuilder scratch = rows.scratch();
             scratch.separatedBy(separator);
             // A line that lacks only fields that nothing reads still has a reading.
-            CsvHeader lenient = new CsvHeader(Objects.requireNonNull(header).columnOfField(), 0);
+            int[] columns = Objects.requireNonNull(header).columnOfField();
+            int read = columns.length;
+            while (read > 0 && columns[read - 1] == RowBuilder.IGNORED) {
+                read--;
+            }
+            CsvHeader lenient = new CsvHeader(columns, read);
             quotedLines = new QuotedLines(text -> {
                 CsvReadings reader = new CsvReadings(new Lines(text), scratch, options, false);
                 reader.separator = separator;

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nulls and missing times in a table's text. */
 class TableTextTest {
@@ -44,9 +43,6 @@ class TableTextTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its first line, though too short, is taken for a row",
-            withExceptions = AssertionError.class)
     void aQuotedTextOfTwoLinesMayComeBeforeAnotherValue() throws IOException {
         assertThat(firstRow(TextReader.Format.CSV, "since,home,feeder,fuse/2,1,\"north/gate\",3/"))
                 .isEqualTo("2000 1 north\ngate 3");
