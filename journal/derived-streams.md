@@ -42,3 +42,8 @@ Merged medians fell behind, took 7.5 to 9.6 GB against 2.0 to 2.4, and in one ru
 For sums it depends on the number of groups, which the planner does not know. They stay merged. With few groups a shuffle puts a whole group's readings on one partition, which cannot be split,
 so a query that works at any load today would stop scaling. With many groups merging is the slower, and does not gain from more nodes. That is still open.
 The cure for both is to shuffle the partitions' partial aggregates, and not the readings. It was not built.
+
+## A replay that never ended in a result
+
+`{"close": T}` sealed only as far as the tasks on that very stream needed. Once a task's readings came through a derived stream, its last window stayed open after `--replay`, and `LoadingFilesTest` hung.
+The first hang fell in a freeze of the whole machine, and was wrongly put down to that. `FirstResults` now follows the slide through the graph.

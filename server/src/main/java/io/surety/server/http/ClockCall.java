@@ -5,6 +5,7 @@ import io.surety.api.Gateway;
 import io.surety.api.Ticket;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.Json;
+import io.surety.query.manifest.FirstResults;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +40,11 @@ record ClockCall(Gateway gateway) {
                                 : closeWindows(request.name(), StreamSchema.slideOf(closeMs), load, ticket));
     }
 
-    /** Seals as far as each of the stream's tasks needs for its first result that holds a slide. */
+    /** Seals as far as each task that is made from the stream needs for its first result that holds a slide. */
     private CompletableFuture<Reply> closeWindows(
             String stream, long slide, ClockMove.@Nullable Progress load, Ticket ticket) {
         return gateway.manifest().thenCompose(manifest -> {
-            long windowEnd = manifest.tasks().stream()
-                    .filter(task -> task.stream().equals(stream))
-                    .mapToLong(task -> task.plan().resultAfter(slide - 1))
-                    .max()
-                    .orElse(slide);
+            long windowEnd = FirstResults.latest(manifest, stream, slide);
             return gateway.moveClock(stream, new ClockMove(null, windowEnd, load), ticket)
                     .thenApply(state ->
                             Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));

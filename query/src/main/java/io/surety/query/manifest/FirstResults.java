@@ -1,0 +1,57 @@
+package io.surety.query.manifest;
+
+import io.surety.query.graph.Source;
+import io.surety.query.graph.Vertex;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+
+/** Follows one slide of a stream through the graph, to the first result of each task that holds its readings. */
+public final class FirstResults {
+    private static final long NEVER = Long.MIN_VALUE;
+
+    private final Map<Source, LongSupplier> ways = new HashMap<>();
+    private final Map<Source, Long> slides = new HashMap<>();
+
+    private FirstResults(Manifest manifest) {
+        for (Vertex vertex : Upstream.of(manifest.tasks()).vertices()) {
+            ways.put(
+                    vertex.asSource(),
+                    () -> vertex.inputs().stream()
+                            // A table's rows are in no window.
+                            .filter(edge -> edge.from().kind() != Source.Kind.TABLE)
+                            .mapToLong(edge -> slideAt(edge.from().node()))
+                            .max()
+                            .orElse(NEVER));
+        }
+        for (StreamDefinition stream : manifest.streams()) {
+            var derivation = stream.derivation();
+            if (derivation != null) {
+                ways.put(Source.stream(stream.name()), () -> slideAt(Source.vertex(derivation.vertex())));
+            }
+        }
+        for (TaskDefinition task : manifest.tasks()) {
+            ways.put(Source.task(task.name()), () -> {
+                long slide = slideAt(Source.stream(task.stream()));
+                return slide == NEVER ? NEVER : task.plan().resultAfter(slide - 1);
+            });
+        }
+    }
+
+    /** The latest of them, or the slide itself if no task reads the stream. */
+    public static long latest(Manifest manifest, String stream, long slide) {
+        FirstResults results = new FirstResults(manifest.withInner());
+        results.slides.put(Source.stream(stream), slide);
+        return manifest.tasks().stream()
+                .mapToLong(task -> results.slideAt(Source.task(task.name())))
+                .reduce(slide, Math::max);
+    }
+
+    private long slideAt(Source node) {
+        if (!slides.containsKey(node)) {
+            slides.put(node, ways.getOrDefault(node, () -> NEVER).getAsLong());
+        }
+        return Objects.requireNonNull(slides.get(node));
+    }
+}
