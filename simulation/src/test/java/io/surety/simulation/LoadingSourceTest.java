@@ -4,22 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An overload leaves a task's rows to each partition's first replica. Here that one has restarted, and is slow to load. */
 class LoadingSourceTest {
     private static final int RESTARTED = 1;
 
-    private final LiveCluster live = new LiveCluster(1, 3);
+    private LiveCluster live;
 
-    @BeforeEach
-    void start() {
-        live.start("high priority: 2", "middle priority: 1", "low priority: 0");
-    }
-
-    @Test
-    void replicasThatHaveLoadedGoOnComputing() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void replicasThatHaveLoadedGoOnComputing(int seed) {
+        start(seed);
         restartSlowly();
         overload();
 
@@ -27,15 +24,20 @@ class LoadingSourceTest {
     }
 
     /** It is back before the others would have taken it for gone. */
-    @Test
-    void replicasThatCopyTakeOver() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void replicasThatCopyTakeOver(int seed) {
+        start(seed);
         live.cluster.machine(RESTARTED).setTaskCostUs(70_000);
         overload();
         restartSlowly();
-        // Room to load one more partition each, but not to restore the task.
-        setCostAtTheOthers(45_000);
 
         requireLowToGoOn();
+    }
+
+    private void start(int seed) {
+        live = new LiveCluster(seed, 3);
+        live.start("high priority: 2", "middle priority: 1", "low priority: 0");
     }
 
     private void setCostAtTheOthers(int us) {
@@ -57,10 +59,14 @@ class LoadingSourceTest {
     }
 
     private void requireLowToGoOn() {
+        // The higher priorities had filled the other nodes. This leaves them room for more of low, but not to restore
+        // it.
+        setCostAtTheOthers(45_000);
         live.run(10);
         long before = newestOfLow();
         live.run(20);
-        assertThat(newestOfLow()).isGreaterThan(before + 5);
+        assertThat(newestOfLow()).isGreaterThan(before + 15);
+        assertThat(live.actions("restored low")).isEmpty();
 
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).setTaskCostUs(0));
         live.runPastTheOverload();
