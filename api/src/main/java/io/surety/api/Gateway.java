@@ -111,6 +111,9 @@ public interface Gateway {
     /** Notes that a sender is held up with a partition's readings of these slides. Under {@code outage} they stay open for a while. */
     CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides);
 
+    /** Notes that a sender was turned away with readings that nobody has read. Under {@code outage} no slide closes for a while. */
+    CompletableFuture<Void> senderTurnedAway(String stream);
+
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 
     /** The budget to which requests and replies are charged. */

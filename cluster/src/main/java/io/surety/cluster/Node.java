@@ -177,6 +177,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> senderTurnedAway(String stream) {
+        return serve(requests -> requests.senderTurnedAway(stream));
+    }
+
+    @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return serve(requests -> requests.subscribe(task, query));
     }

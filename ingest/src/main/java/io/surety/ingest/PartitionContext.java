@@ -24,6 +24,9 @@ public interface PartitionContext {
         return false;
     }
 
+    /** Called when a batch is pushed back because the partition's heap is full. */
+    default void refusedForRoom() {}
+
     /** The slides up to this one are to close, whatever a manual clock says. {@link Partition#sync} is called when it has grown. */
     default long sealedThrough() {
         return Long.MIN_VALUE;

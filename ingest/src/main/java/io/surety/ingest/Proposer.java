@@ -187,6 +187,10 @@ final class Proposer {
                 failure -> settle(batches, () -> merged.forEach(pending -> pending.onFailure.accept(failure))));
     }
 
+    void refusedForRoom() {
+        context.refusedForRoom();
+    }
+
     Room room() {
         BlockStore store = machine.store();
         return context.room(store.keys().weight())

@@ -177,6 +177,7 @@ final class Submission {
             case Ruling.Judged judged -> {
                 desk.borrower.borrowAhead(judged.lastSlide());
                 if (judged.findings().contains(Finding.NO_ROOM)) {
+                    desk.proposer.refusedForRoom();
                     fail(
                             ErrorCode.OVERLOADED,
                             "holds as many keys, or readings of open seconds, as the heap allows;"

@@ -18,6 +18,9 @@ final class Warden {
 
     private static final int LEAST_WORK_A_SLIDE = 1 << 10;
 
+    /** A review goes through every key. While readings are held up it can close nothing, and takes the CPU that they wait for. */
+    private static final long HELD_UP_REVIEW_MS = 2_000;
+
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final BlockStore store;
@@ -33,6 +36,8 @@ final class Warden {
 
     private long shortUntilMs;
     private long wakeAtMs = Long.MAX_VALUE;
+    private long examinedSlide = Long.MIN_VALUE;
+    private long examinedAtMs;
     private boolean busy;
     private boolean stopped;
 
@@ -76,11 +81,18 @@ final class Warden {
         } else if (!busy && next > machine.lateThrough()) {
             if (next <= context.givenUpThrough()) {
                 commit(new Command.Close(Math.min(due, context.givenUpThrough())));
-            } else {
+            } else if (!isStillHeldUp(next, nowMs)) {
                 examine(next, outage, nowMs);
             }
         }
         context.holds(hold);
+    }
+
+    private boolean isStillHeldUp(long slide, long nowMs) {
+        return slide == examinedSlide
+                && nowMs < examinedAtMs + HELD_UP_REVIEW_MS
+                && context.isHeldUp(slide)
+                && !machine.allowances().isRefusing(slide);
     }
 
     private void examine(long slide, Outage outage, long nowMs) {
@@ -111,6 +123,8 @@ final class Warden {
         } else if (wakeAtMs <= nowMs) {
             commit(new Command.Sync());
         } else {
+            examinedSlide = slide;
+            examinedAtMs = nowMs;
             Roll own = outcome.own();
             hold = new Hold(
                     slide,

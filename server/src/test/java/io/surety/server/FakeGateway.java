@@ -74,6 +74,7 @@ final class FakeGateway implements Gateway {
             600_000);
 
     final Set<Long> awaitedSlides = ConcurrentHashMap.newKeySet();
+    final Set<String> awaitedStreams = ConcurrentHashMap.newKeySet();
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
@@ -234,6 +235,12 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
         awaitedSlides.addAll(slides);
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> senderTurnedAway(String stream) {
+        awaitedStreams.add(stream);
         return completedFuture(null);
     }
 

@@ -9,6 +9,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
+import io.surety.server.request.MemoryBudget;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -295,9 +297,22 @@ class HttpTest {
                 send(READINGS + " HTTP/1.0\r\n" + CSV + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
         asked.get();
         assertThat(call(READINGS, body, CSV)).contains(" 429 ", "retry-after: 1");
+        assertThat(gateway.awaitedStreams).hasSize(1);
         judging.complete(null);
         assertThat(rest(first)).contains("\"saved\":1");
         assertThat(call(READINGS, body, CSV)).contains("\"duplicate\":1");
+    }
+
+    @Test
+    void makesASenderWaitThatIgnoresRetryAfter() throws IOException {
+        gateway.beforeIngest = () -> CompletableFuture.failedFuture(MemoryBudget.exhausted());
+        String body = "ts,home,load\n1,1,1\n";
+        String head = READINGS + " HTTP/1.1\r\n" + CSV + "\r\nContent-Length: " + body.length() + "\r\n";
+        long startNs = System.nanoTime();
+        String replies = rest(send(head + "\r\n" + body + head + "Connection: close\r\n\r\n" + body));
+
+        assertThat(replies.split(" 429 ", -1)).hasSize(3);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(1));
     }
 
     @Test

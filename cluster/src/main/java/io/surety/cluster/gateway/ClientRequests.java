@@ -191,6 +191,11 @@ public final class ClientRequests {
         return CompletableFuture.completedFuture(null);
     }
 
+    public CompletableFuture<Void> senderTurnedAway(String stream) {
+        control.map().stream(stream).ifPresent(waiting::noteUnread);
+        return CompletableFuture.completedFuture(null);
+    }
+
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         StreamEntry known = control.map().stream(streamId).orElse(null);
         if (known != null && known.start() != null) {

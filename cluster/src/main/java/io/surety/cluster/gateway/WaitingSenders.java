@@ -12,6 +12,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,20 @@ final class WaitingSenders {
 
     /** In rounds and not in time: after this node has been paused, its senders have long gone to another. */
     private static final int SLOW_ROUNDS = 3;
+
+    /** A sender that keeps being turned away backs off for longer and longer. */
+    private static final long LONGEST_BACKOFF_MS = 10_000;
+
+    /** A time in which a stream's senders were turned away again and again, on the monotonic clock. */
+    private record Spell(long sinceMs, long lastMs) {
+        long backoffMs() {
+            return Math.min(lastMs - sinceMs, LONGEST_BACKOFF_MS);
+        }
+
+        boolean isOverAt(long nowMs) {
+            return nowMs > lastMs + backoffMs() + AwaitedSlides.NOTICE_LASTS_MS;
+        }
+    }
 
     private record Target(long streamId, int partition) {}
 
@@ -75,6 +90,8 @@ final class WaitingSenders {
     private final ControlView control;
     private final List<Pending> pending = new ArrayList<>();
     private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
+    private final Map<Long, Spell> spells = new HashMap<>();
+    private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
     private boolean roundIsDue;
 
     WaitingSenders(Links links, ControlView control) {
@@ -102,6 +119,17 @@ final class WaitingSenders {
         }
     }
 
+    /** Readings that were turned away unread may be of any open second, at any partition. */
+    void noteUnread(StreamEntry stream) {
+        if (longestHoldMs(stream) > 0) {
+            long nowMs = links.platform().clock().monotonicMs();
+            spells.values().removeIf(spell -> spell.isOverAt(nowMs));
+            Spell spell = spells.merge(stream.id(), new Spell(nowMs, nowMs), (old, _) -> new Spell(old.sinceMs, nowMs));
+            untoldSpells.put(stream.id(), spell);
+            scheduleRound();
+        }
+    }
+
     private static long longestHoldMs(StreamEntry stream) {
         var outage = stream.definition().outage();
         return outage != null && stream.definition().wallClock() ? outage.latenessMs() : 0;
@@ -126,6 +154,9 @@ final class WaitingSenders {
         untold.forEach((target, slides) ->
                 control.map().stream(target.streamId).ifPresent(stream -> tell(stream, target.partition, slides)));
         untold.clear();
+        untoldSpells.forEach((id, spell) -> control.map().stream(id)
+                .ifPresent(stream -> tell(stream, HashRange.ALL, List.of(AwaitedSlides.ANY), spell.backoffMs())));
+        untoldSpells.clear();
         roundIsDue = false;
         if (!pending.isEmpty()) {
             scheduleRound();
@@ -135,10 +166,13 @@ final class WaitingSenders {
     /** Around a split, the rows may belong to the partition's parent or children. */
     private void tell(StreamEntry stream, int number, SortedSet<Long> slides) {
         HashRange keys = stream.partition(number).map(PartitionEntry::keys).orElse(HashRange.ALL);
+        tell(stream, keys, List.copyOf(slides), 0);
+    }
+
+    private void tell(StreamEntry stream, HashRange keys, List<Long> slides, long extraMs) {
         for (PartitionEntry partition : stream.partitions()) {
             if (partition.keys().overlaps(keys)) {
-                var notice =
-                        new AwaitedSlides.Notice(FeedId.blocks(stream.id(), partition.number()), List.copyOf(slides));
+                var notice = new AwaitedSlides.Notice(FeedId.blocks(stream.id(), partition.number()), slides, extraMs);
                 for (String node : partition.placement().replicas()) {
                     var _ = links.rpc().call(node, AwaitedSlides.NOTICE, notice);
                 }

@@ -63,7 +63,7 @@ final class ReplicaCalls {
                         host -> host.rowsReached(request)));
         rpc.serve(AwaitedSlides.NOTICE, notice -> {
             if (hosted.get(notice.blocks().toString()) instanceof PartitionHost host) {
-                host.awaited().add(notice.slides());
+                host.awaited().add(notice);
             }
             return CompletableFuture.completedFuture(true);
         });

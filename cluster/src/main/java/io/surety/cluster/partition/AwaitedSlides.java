@@ -11,34 +11,50 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The slides with readings that are known to be held up on their way to a partition. Any loop may call, since its own may be the hold-up. */
 public final class AwaitedSlides {
-    /** The feed of blocks names the partition. */
-    public record Notice(FeedId blocks, List<Long> slides) {}
+    /** The feed of blocks names the partition. The notice lasts {@code extraMs} longer than usual. */
+    public record Notice(FeedId blocks, List<Long> slides, long extraMs) {}
 
     public static final Method<Notice, Boolean> NOTICE = new Method<>(
             "partition.awaited",
             Network.Lane.URGENT,
             new Codec<>(
-                    (out, notice) -> Codec.LONG.list().write(notice.blocks.write(out), notice.slides),
-                    in -> new Notice(FeedId.read(in), Codec.LONG.list().read(in))),
+                    (out, notice) -> {
+                        Codec.LONG.list().write(notice.blocks.write(out), notice.slides);
+                        out.putVarint(notice.extraMs);
+                    },
+                    in -> new Notice(FeedId.read(in), Codec.LONG.list().read(in), in.getVarint())),
             Codec.BOOLEAN);
 
     /** Twice the time after which a sender that was pushed back tries again. */
-    private static final long NOTICE_LASTS_MS = 2_000;
+    public static final long NOTICE_LASTS_MS = 2_000;
+
+    /** Stands for every slide, where the readings were turned away unread. */
+    public static final long ANY = Long.MAX_VALUE;
 
     private final Clock clock;
     private final Map<Long, Long> untilMs = new ConcurrentHashMap<>();
+    private volatile long fullUntilMs = Long.MIN_VALUE;
 
     AwaitedSlides(Clock clock) {
         this.clock = clock;
     }
 
-    public void add(List<Long> slides) {
+    public void add(Notice notice) {
         long nowMs = clock.monotonicMs();
         untilMs.values().removeIf(endMs -> endMs <= nowMs);
-        slides.forEach(slide -> untilMs.put(slide, nowMs + NOTICE_LASTS_MS));
+        notice.slides.forEach(slide -> untilMs.merge(slide, nowMs + NOTICE_LASTS_MS + notice.extraMs, Math::max));
+    }
+
+    /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */
+    void noteFull() {
+        fullUntilMs = clock.monotonicMs() + NOTICE_LASTS_MS;
     }
 
     boolean contains(long slide) {
+        return isNamed(slide) || (isNamed(ANY) && clock.monotonicMs() >= fullUntilMs);
+    }
+
+    private boolean isNamed(long slide) {
         return untilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
     }
 }

@@ -129,6 +129,11 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public void refusedForRoom() {
+        awaited.noteFull();
+    }
+
+    @Override
     public long givenUpThrough() {
         return state.map().backups().givenUpThrough(stream.id());
     }

@@ -85,6 +85,12 @@ final class Body {
         return lease;
     }
 
+    /** Gives back its memory. It cannot be read after this. */
+    void discard() {
+        pieces.clear();
+        lease.release();
+    }
+
     /** From its start, each time. */
     InputStream open() throws IOException {
         InputStream raw = new SequenceInputStream(Collections.enumeration(

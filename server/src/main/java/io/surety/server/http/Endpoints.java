@@ -13,6 +13,7 @@ import io.surety.api.ResultQuery;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Role;
+import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
 import java.util.HexFormat;
@@ -118,7 +119,7 @@ public final class Endpoints {
         if (head != null && head.method().equals(POST)) {
             Matcher path = READINGS_PATH.matcher(new QueryStringDecoder(head.uri()).rawPath());
             if (path.matches()) {
-                gateway.refusals().countRequest(path.group(1), failure);
+                Failures.noteRefused(gateway, path.group(1), failure);
             }
         }
         return Reply.error(failure);

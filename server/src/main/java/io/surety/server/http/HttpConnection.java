@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one connection's requests, one at a time. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int DRAIN_SECONDS = 10;
+    private static final int RETRY_AFTER_SECONDS = 1;
 
     /** A request whose body is still arriving. */
     private record Arriving(Endpoint endpoint, Request request) {}
@@ -51,6 +52,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Arriving arriving;
     private @Nullable ResultStream stream;
     private @Nullable ChannelFuture refusalWritten;
+    private long retryAtNs = System.nanoTime();
     private boolean answering;
     private boolean wholeReplyLeaving;
     private boolean closing;
@@ -111,7 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 var _ = Failures.attempt(() -> call.endpoint().handler().apply(call.request()))
                         .exceptionally(
                                 thrown -> port.endpoints.failed(call.request().head(), Failures.explain(thrown)))
-                        .thenAcceptAsync(reply -> answer(channel, call.request(), reply), channel.eventLoop());
+                        .thenAcceptAsync(reply -> answerInTime(channel, call.request(), reply), channel.eventLoop());
             }
         }
     }
@@ -156,6 +158,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    /** A sender that does not wait as it was told is made to, or reading its resends would take the CPU that saving needs. */
+    private void answerInTime(Channel channel, Request request, Reply reply) {
+        long waitNs = 0;
+        if (reply instanceof Reply.Whole whole && whole.status() == ErrorCode.OVERLOADED.httpStatus()) {
+            long nowNs = System.nanoTime();
+            waitNs = Math.max(0, retryAtNs - nowNs);
+            retryAtNs = nowNs + waitNs + TimeUnit.SECONDS.toNanos(RETRY_AFTER_SECONDS);
+        }
+        if (waitNs == 0) {
+            answer(channel, request, reply);
+        } else {
+            request.body().discard();
+            var _ = channel.eventLoop().schedule(() -> answer(channel, request, reply), waitNs, TimeUnit.NANOSECONDS);
         }
     }
 
@@ -251,7 +269,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpUtil.setContentLength(response, reply.body().length);
         if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
                 || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
-            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         }
         return response;
     }

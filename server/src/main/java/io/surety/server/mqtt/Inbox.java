@@ -155,7 +155,7 @@ final class Inbox {
             lease.take((long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length);
         } catch (SuretyException failure) {
             String stream = Topics.streamNamedBy(message.topic());
-            port.refusals.countRequest(stream, failure);
+            Failures.noteRefused(port.publisher.gateway, stream, failure);
             return failure.code().retryable()
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));

@@ -5,6 +5,7 @@ import io.surety.api.StreamsView;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.server.request.Arrival;
+import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ final class Publisher {
 
     /** Counts a message whose outcome is unknown. */
     void giveUp(CompletableFuture<?> result, String stream, SuretyException unknown) {
-        gateway.refusals().countRequest(stream, unknown);
+        Failures.noteRefused(gateway, stream, unknown);
         result.completeExceptionally(unknown);
     }
 }

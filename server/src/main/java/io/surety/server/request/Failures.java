@@ -1,5 +1,6 @@
 package io.surety.server.request;
 
+import io.surety.api.Gateway;
 import io.surety.api.ResultsGoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -30,8 +31,7 @@ public final class Failures {
 
     /** Anything but a {@link SuretyException} is a bug, and is logged. */
     public static SuretyException explain(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = causeOf(failure);
         if (cause instanceof SuretyException known) {
             return known;
         }
@@ -39,10 +39,26 @@ public final class Failures {
         return new SuretyException(ErrorCode.INTERNAL, cause.toString());
     }
 
+    public static boolean isOverload(Throwable failure) {
+        return causeOf(failure) instanceof SuretyException known && known.code() == ErrorCode.OVERLOADED;
+    }
+
+    private static Throwable causeOf(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
     /** After a bug, it is not known what was saved. */
     public static SuretyException explainIngest(Throwable thrown) {
         SuretyException failure = explain(thrown);
         return failure.code() == ErrorCode.INTERNAL ? SuretyException.unavailable(failure.detail()) : failure;
+    }
+
+    /** Counts a failed request of a text protocol. Its sender cannot say which seconds an overload holds it up with. */
+    public static void noteRefused(Gateway gateway, String stream, SuretyException failure) {
+        gateway.refusals().countRequest(stream, failure);
+        if (isOverload(failure)) {
+            var _ = gateway.senderTurnedAway(stream);
+        }
     }
 
     public static ObjectNode document(SuretyException failure) {

@@ -200,6 +200,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> senderTurnedAway(String stream) {
+        return node.senderTurnedAway(stream);
+    }
+
+    @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return node.subscribe(task, query);
     }

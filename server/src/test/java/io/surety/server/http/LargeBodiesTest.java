@@ -3,7 +3,9 @@ package io.surety.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,35 @@ class LargeBodiesTest {
 
         begun.getFirst().complete("saved");
         assertThat(post(1)).isNotDone();
+    }
+
+    @Test
+    void fewerAreBegunWhilePartitionsPushThemBack() {
+        var replies = Stream.generate(() -> post(1)).limit(8).toList();
+        List.copyOf(begun).forEach(body -> body.completeExceptionally(MemoryBudget.exhausted()));
+        assertThat(replies.subList(4, 8)).noneMatch(CompletableFuture::isDone);
+        assertThat(running()).hasSize(1);
+
+        for (int saved = 0; saved < 64; saved++) {
+            var _ = post(1);
+            running().getFirst().complete("saved");
+        }
+        assertThat(running()).hasSize(4);
+    }
+
+    @Test
+    void aQuickFailoverSlowsNothingButTimeOutsDo() {
+        var _ = Stream.generate(() -> post(1)).limit(12).toList();
+        running().forEach(body -> body.completeExceptionally(SuretyException.unavailable("a new leader")));
+        assertThat(running()).hasSize(4);
+
+        nowMs += 1_000;
+        running().forEach(body -> body.completeExceptionally(SuretyException.unavailable("no answer")));
+        assertThat(running()).hasSize(1);
+    }
+
+    private List<CompletableFuture<String>> running() {
+        return begun.stream().filter(body -> !body.isDone()).toList();
     }
 
     private CompletableFuture<String> post(long stream) {
