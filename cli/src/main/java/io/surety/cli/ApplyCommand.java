@@ -46,7 +46,7 @@ final class ApplyCommand implements Callable<Integer> {
 
     private static void explain(JsonNode task) {
         System.out.println("\n" + task.path("name").asString());
-        for (String section : List.of("plan", "shares", "state", "fallbacks")) {
+        for (String section : List.of("graph", "plan", "shares", "state", "fallbacks")) {
             System.out.println("  " + section);
             task.path(section).forEach(line -> System.out.println("    " + line.asString()));
         }

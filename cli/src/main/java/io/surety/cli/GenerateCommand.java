@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.bench.Site;
 import io.surety.bench.feed.Feeder;
+import io.surety.bench.feed.GridFeeder;
 import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
 import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
 import io.surety.workload.ExampleStream;
+import io.surety.workload.GridTrace;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
@@ -70,6 +72,9 @@ final class GenerateCommand implements Callable<Integer> {
                     "With --url, the example's stream to send to: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     private ExampleStream stream = ExampleStream.READINGS;
 
+    @Option(names = "--grid", description = "With --url, also send the homes and meters of examples/grid.yaml.")
+    private boolean grid;
+
     @Option(names = "--format", paramLabel = "NAME", description = "For standard output: csv (the default) or ndjson.")
     private TextFormat format = TextFormat.CSV;
 
@@ -90,6 +95,9 @@ final class GenerateCommand implements Callable<Integer> {
         if (urls == null && stream != ExampleStream.READINGS) {
             throw new IllegalArgumentException("--stream needs --url");
         }
+        if (grid && (urls == null || accelerated || shards > 1 || stream != ExampleStream.READINGS)) {
+            throw new IllegalArgumentException("--grid needs --url, and sends the whole fleet's readings live");
+        }
         long now = System.currentTimeMillis() / 1000;
         long first = Objects.requireNonNullElse(
                 start, accelerated && seconds != null ? now - seconds - ACCELERATED_ENDS_AGO_SECONDS : now + 1);
@@ -104,7 +112,11 @@ final class GenerateCommand implements Callable<Integer> {
         } else if (accelerated && end > now) {
             throw new IllegalArgumentException("an accelerated trace for a cluster must end in the past");
         } else {
-            send(trace, schedule, urls);
+            ClusterApi api = credentials.api(urls).withPatience(Site.PATIENCE);
+            try (GridFeeder beside =
+                    grid ? new GridFeeder(new GridTrace(trace), NativeSink.connect(api), from, end) : null) {
+                send(trace, schedule, api, beside);
+            }
         }
         return 0;
     }
@@ -125,8 +137,8 @@ final class GenerateCommand implements Callable<Integer> {
         }
     }
 
-    private void send(Trace trace, Schedule schedule, List<String> nodes) throws IOException, InterruptedException {
-        ClusterApi api = credentials.api(nodes).withPatience(Site.PATIENCE);
+    private void send(Trace trace, Schedule schedule, ClusterApi api, @Nullable GridFeeder beside)
+            throws IOException, InterruptedException {
         try (Sink sink = new NativeSink(api, stream)) {
             Tally tally = new Tally(sink.schema().latenessMs());
             try (Feeder feeder = new Feeder(trace, schedule, sink, List.of(tally))) {
@@ -137,12 +149,18 @@ final class GenerateCommand implements Callable<Integer> {
                 }
                 for (long waitedMs = 100; !feeder.finished(); waitedMs += 100) {
                     Thread.sleep(100);
+                    if (beside != null) {
+                        beside.sendDue();
+                    }
                     if (waitedMs % PROGRESS_EVERY_MS == 0) {
                         System.err.println(tally);
                     }
                 }
             }
             System.out.println(tally);
+            if (beside != null) {
+                System.out.println("homes and meters: " + beside.finish() + " refused");
+            }
         }
     }
 }

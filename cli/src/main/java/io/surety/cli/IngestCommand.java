@@ -8,6 +8,7 @@ import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
+import io.surety.cli.ingest.TableStamp;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
@@ -47,7 +48,7 @@ final class IngestCommand implements Callable<Integer> {
     private static final ClientOptions IN_ORDER =
             ClientOptions.DEFAULTS.withBatchesInFlight(1).withGiveUpAfter(PATIENCE);
 
-    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+    @Parameters(index = "0", paramLabel = "STREAM", description = "The name of a stream or a table.")
     String stream = "";
 
     @Parameters(
@@ -114,7 +115,11 @@ final class IngestCommand implements Callable<Integer> {
                         writer.schema(),
                         status.streams().stream()
                                 .anyMatch(each -> each.name().equals(stream)
-                                        && each.clock().equals("wall")));
+                                        && each.clock().equals("wall")),
+                        writer.schema().ofTable() && !replay
+                                ? OptionalLong.of(
+                                        TableStamp.timeMs(streamIn(Documents.status(api)), writer.schema(), sources))
+                                : OptionalLong.empty());
                 load.finish();
             } catch (SuretyException e) {
                 if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
@@ -145,7 +150,7 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private void readAll(List<Source> sources, Load load, StreamSchema schema, boolean wallClock)
+    private void readAll(List<Source> sources, Load load, StreamSchema schema, boolean wallClock, OptionalLong stampMs)
             throws IOException, InterruptedException {
         try (Inputs inputs = new Inputs()) {
             List<Text> texts = new ArrayList<>();
@@ -164,6 +169,7 @@ final class IngestCommand implements Callable<Integer> {
                     schema,
                     texts,
                     () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
+            stampMs.ifPresent(series::stampWith);
             for (int file = 0; file < sources.size(); file++) {
                 read(file, sources.get(file), inputs, series, load);
             }

@@ -2,6 +2,7 @@ package io.surety.control;
 
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
@@ -47,15 +48,16 @@ final class EdgeNeeds {
         return afterByFeed.getOrDefault(family, Long.MAX_VALUE);
     }
 
-    /** A result's label is made from those of the results that it read. */
+    /** A result's label is made from those of the results that it read. A header sums up those before it. */
     private void noteLabels(Draft draft, ClusterMap map, TaskEntry task) {
         long decided = draft.markOf(FeedId.results(task.id())).safe();
         new Graph(map)
                 .verticesOf(task).stream()
                         .flatMap(vertex -> vertex.vertex().inputs().stream())
                         .filter(edge -> edge.from().kind() == Source.Kind.TASK)
-                        .forEach(edge ->
-                                note(map.feedOf(edge.from()), edge.history().readsAfter(decided)));
+                        .forEach(edge -> note(
+                                map.feedOf(edge.from()),
+                                decided > task.start() ? decided : decided - GlobalWindow.longestSeconds(task.plan())));
     }
 
     private void note(FeedId family, long after) {

@@ -5,10 +5,8 @@ import io.surety.api.RecordReport.Incident;
 import io.surety.api.Refusals;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.history.Periods;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.storage.MissingSlidesException;
-import io.surety.storage.SlideLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,16 +16,14 @@ final class OutcomeReader {
     private static final int MAX_CAUSE_CHARS = 300;
 
     private final TaskEntry task;
-    private final SlideLog headers;
-    private final SlideLog globals;
+    private final ControlMachine machine;
     private final long oldestMs;
     private final List<Incident> runs = new ArrayList<>();
     private long through;
 
     OutcomeReader(ControlMachine machine, TaskEntry task, long after, long nowMs) {
         this.task = task;
-        this.headers = machine.feed(FeedId.results(task.id())).log();
-        this.globals = machine.feed(FeedId.globals(task.id())).log();
+        this.machine = machine;
         this.oldestMs = new Periods(nowMs).oldestMs();
         this.through = after;
     }
@@ -45,12 +41,8 @@ final class OutcomeReader {
     boolean read(long decided, int steps) {
         try {
             for (int step = 0; step < steps && through < decided; step++) {
-                // A header stands at the last slide of its run.
-                long headerAt = headers.nextItem(through);
-                if (headers.heldThrough(through) < headerAt) {
-                    return false;
-                }
-                through = task.resultAfter(through) > headerAt ? headerAt : readRun(headerAt);
+                long first = task.resultAfter(through);
+                through = first > decided ? decided : readRun(first);
             }
             return true;
         } catch (MissingSlidesException _) {
@@ -59,14 +51,11 @@ final class OutcomeReader {
     }
 
     /** Takes the next result and, if its windows are empty, those like it that follow. Returns the last one's slide. */
-    private long readRun(long headerAt) {
-        ResultHeader header = ResultHeader.decode(Objects.requireNonNull(headers.get(headerAt)));
-        long first = task.resultAfter(through);
-        byte[] encoded = globals.get(first);
-        Globals values = encoded == null ? Globals.ofEmptyWindows(task.plan()) : Globals.decode(encoded);
-        long last = encoded != null
-                ? first
-                : Math.min(headerAt, Math.min(globals.nextItem(first) - 1, globals.heldThrough(first)));
+    private long readRun(long first) {
+        DecidedRun run = DecidedRun.from(machine, task, first);
+        ResultHeader header = run.header();
+        Globals values = run.globals();
+        long last = run.last();
         if (header.ceilingMs() > 0) {
             long endMs = Math.max(oldestMs, (Math.floorDiv(first * 1000, Periods.HOUR_MS) + 1) * Periods.HOUR_MS);
             last = Math.min(last, endMs / 1000 - 1);

@@ -1,5 +1,6 @@
 package io.surety.control;
 
+import io.surety.control.catalog.Backups;
 import io.surety.mesh.Codec;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.RowView;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +23,25 @@ import org.jspecify.annotations.Nullable;
  * @param ceilingMs 0 where ceilings do not apply
  * @param declaredError the rank error that needs no fallback
  * @param cause why results of the run are delayed or degraded, if any are
+ * @param own what its own partitions left it without; see {@link #coverage}
  * @param failure what the partitions or the gather reported; see {@link #failureAt}
  * @param countedReadings the partitions' count, for a lone result whose globals have none
+ * @param inputs how the results that it was made from fell short
  */
 public record ResultHeader(
         long decidedAtMs,
         long ceilingMs,
         double declaredError,
         String cause,
-        Coverage coverage,
+        Coverage own,
         @Nullable String failure,
-        long countedReadings) {
+        long countedReadings,
+        List<InputFlaw> inputs) {
     /** It follows the fields of version 1, whose headers end there. */
     private static final int VERSION = 3;
+
+    /** Only for a header that has flawed inputs. */
+    private static final int VERSION_WITH_INPUTS = 4;
 
     private static final int VERSION_WITHOUT_INHERITED = 2;
 
@@ -49,6 +57,17 @@ public record ResultHeader(
             .mapTo(new Codec<Inherited>(
                     (out, inherited) -> out.putVarint(inherited.ancestor).putVarint(inherited.rows),
                     in -> new Inherited(in.getCount(Integer.MAX_VALUE), in.getVarint())));
+
+    public ResultHeader(
+            long decidedAtMs,
+            long ceilingMs,
+            double declaredError,
+            String cause,
+            Coverage own,
+            @Nullable String failure,
+            long countedReadings) {
+        this(decidedAtMs, ceilingMs, declaredError, cause, own, failure, countedReadings, List.of());
+    }
 
     /** The last known rows of the partition that one was split from. They stand for all its children that have no count yet. */
     public record Inherited(int ancestor, long rows) {}
@@ -116,10 +135,75 @@ public record ResultHeader(
         }
     }
 
+    /** Without the rows that a withheld input might have gone into. */
+    public Coverage coverage() {
+        List<InputFlaw.Withheld> ofInputs =
+                InputFlaw.ofKind(InputFlaw.Withheld.class, inputs).toList();
+        if (ofInputs.isEmpty()) {
+            return own;
+        }
+        List<HashRange> all = Stream.concat(
+                        own.withheld.stream().map(Withheld::keys),
+                        ofInputs.stream().map(InputFlaw.Withheld::keys))
+                .distinct()
+                .toList();
+        // Two partitions' keys overlap only if one was split from the other.
+        List<HashRange> apart = all.stream()
+                .filter(keys -> all.stream().noneMatch(other -> other.contains(keys) && !other.equals(keys)))
+                .toList();
+        double ofKeys = 1 - (double) apart.stream().mapToLong(HashRange::width).sum() / HashRange.ALL.width();
+        return new Coverage(
+                apart.stream().map(keys -> new Withheld(0, keys)).toList(),
+                own.rowCounts,
+                own.inherited,
+                ofInputs.stream()
+                        .mapToDouble(InputFlaw.Withheld::coverage)
+                        .reduce(Math.min(own.share, ofKeys), Math::min));
+    }
+
+    /** The globals that a result shows. Any of them might have counted a withheld input. */
+    public Globals shown(QueryPlan plan, Globals globals) {
+        return InputFlaw.ofKind(InputFlaw.Withheld.class, inputs).findAny().isEmpty()
+                ? globals
+                : new Globals(Globals.ofEmptyWindows(plan).values(), globals.slideReadings(), 0, null);
+    }
+
+    /** The time that restores have given up, in its own window or in those of its inputs. */
+    public List<InputFlaw.Gap> gaps(List<Backups.Gap> inWindow) {
+        return Stream.concat(
+                        inWindow.stream().map(gap -> new InputFlaw.Gap(gap.from(), gap.to())),
+                        InputFlaw.ofKind(InputFlaw.Gap.class, inputs))
+                .toList();
+    }
+
+    /** The tasks whose results were not exact and complete. */
+    public List<String> inexactInputs() {
+        return inputs.stream()
+                .filter(InputFlaw::degrades)
+                .map(InputFlaw::task)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Whether the globals' rank error is a bound on the result's. */
+    public boolean hasRankBound() {
+        return InputFlaw.ofKind(InputFlaw.Approximate.class, inputs).findAny().isEmpty();
+    }
+
+    public @Nullable String failureOfInput() {
+        return InputFlaw.ofKind(InputFlaw.Failed.class, inputs)
+                .map(InputFlaw.Failed::cause)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Why one of the run's results fails, for every subscriber; null if it does not. */
     public @Nullable String failureAt(QueryPlan plan, long windowEnd, Globals globals) {
         try {
-            return RowView.failureOf(plan, windowEnd, globals, failure);
+            return failureOfInput() != null
+                    ? failureOfInput()
+                    : RowView.failureOf(plan, windowEnd, shown(plan, globals), failure);
         } catch (RuntimeException defect) {
             // Every reader of the result meets the same exception.
             return "internal error: " + defect;
@@ -135,25 +219,35 @@ public record ResultHeader(
     }
 
     public boolean exact(Globals globals) {
-        return globals.rankError() == 0 && coverage.complete();
+        return globals.rankError() == 0 && own.complete() && inexactInputs().isEmpty();
     }
 
     /** The root that settled for an estimate may have lost office before it could say why. */
     public String shownCause() {
+        if (!inexactInputs().isEmpty()) {
+            return (cause.isEmpty() ? "" : cause + "; ") + "it read approximate results of "
+                    + String.join(", ", inexactInputs());
+        }
         return cause.isEmpty() ? "input was missing at the ceiling" : cause;
     }
 
     public boolean degraded(Globals globals) {
-        return globals.rankError() > declaredError || !coverage.complete();
+        return globals.rankError() > declaredError
+                || !own.complete()
+                || !inexactInputs().isEmpty();
     }
 
     public byte[] encode() {
         ByteWriter out = new ByteWriter().putSigned(decidedAtMs).putVarint(ceilingMs);
         out.putVarint(Double.doubleToLongBits(declaredError)).putString(cause);
-        WITHHELD.write(out, coverage.withheld);
-        NUMBERS.write(out, coverage.rowCounts);
-        out.putByte(VERSION).putString(Objects.requireNonNullElse(failure, ""));
-        INHERITED.write(out.putSigned(countedReadings), coverage.inherited);
+        WITHHELD.write(out, own.withheld);
+        NUMBERS.write(out, own.rowCounts);
+        out.putByte(inputs.isEmpty() ? VERSION : VERSION_WITH_INPUTS)
+                .putString(Objects.requireNonNullElse(failure, ""));
+        INHERITED.write(out.putSigned(countedReadings), own.inherited);
+        if (!inputs.isEmpty()) {
+            InputFlaw.LIST.write(out, inputs);
+        }
         return out.toBytes();
     }
 
@@ -173,7 +267,7 @@ public record ResultHeader(
             return new ResultHeader(decidedAtMs, ceilingMs, declaredError, cause, coverage, null, Globals.UNCOUNTED);
         }
         int version = in.getByte();
-        if (version != VERSION && version != VERSION_WITHOUT_INHERITED) {
+        if (version > VERSION_WITH_INPUTS || version < VERSION_WITHOUT_INHERITED) {
             throw new MalformedBytesException("a result's header has the unknown version " + version);
         }
         String failure = in.getString();
@@ -183,8 +277,9 @@ public record ResultHeader(
                 ceilingMs,
                 declaredError,
                 cause,
-                Coverage.of(withheld, rowCounts, version == VERSION ? INHERITED.read(in) : new TreeMap<>()),
+                Coverage.of(withheld, rowCounts, version >= VERSION ? INHERITED.read(in) : new TreeMap<>()),
                 failure.isEmpty() ? null : failure,
-                countedReadings);
+                countedReadings,
+                version == VERSION_WITH_INPUTS ? InputFlaw.LIST.read(in) : List.of());
     }
 }

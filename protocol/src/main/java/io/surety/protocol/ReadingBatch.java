@@ -137,6 +137,19 @@ public final class ReadingBatch {
         }
     }
 
+    /** Sets a column's row i to row {@code rows[i]} of a column of another batch. Neither may be a table's. */
+    public void fillColumn(int column, ReadingBatch from, int fromColumn, int[] rows) {
+        if (isText[column]) {
+            for (int row = 0; row < size; row++) {
+                strings[column][row] = from.strings[fromColumn][rows[row]];
+            }
+        } else {
+            for (int row = 0; row < size; row++) {
+                longs[column][row] = from.longs[fromColumn][rows[row]];
+            }
+        }
+    }
+
     /** Sets one value to that of another batch's row. */
     public void copyCell(int row, int column, ReadingBatch from, int fromRow) {
         if (isText[column]) {

@@ -10,30 +10,49 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
-import io.surety.query.plan.QueryPlan;
+import io.surety.query.manifest.Upstream;
 import io.surety.sql.bind.BoundQuery;
+import io.surety.sql.bind.Catalog;
 import io.surety.sql.bind.Refusal;
-import io.surety.sql.lower.Planner;
+import io.surety.sql.lower.PlannedQuery;
 import io.surety.sql.manifest.ContractFields;
 import io.surety.sql.manifest.Durations;
 import io.surety.sql.manifest.Entry;
+import io.surety.sql.manifest.InputContracts;
 import io.surety.sql.manifest.StreamFields;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads, checks and plans manifests. Thread-safe; slow when cold, so keep it off the node's loops. */
 public final class ManifestCompiler {
     private static final int MAX_SQL_CHARS = 1 << 16;
 
+    /** An inner task is shared, so it has nothing of its readers' contracts. Their priority and retention flow to it. */
+    private static final Contract INNER =
+            new Contract(0, Duration.ofDays(366).toMillis(), null, Integer.MIN_VALUE, true);
+
     private final Manifest current;
     private final Map<String, StreamDefinition> readable = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Entry root;
+    private final Map<String, TaskDefinition> planned = new HashMap<>();
+
+    /** The tasks that are being planned, each of which reads the next. */
+    private final SequencedSet<String> planning = new LinkedHashSet<>();
+
     private long plannedBytes;
 
-    private ManifestCompiler(Manifest current) {
+    private ManifestCompiler(Manifest current, Entry root) {
+        this.root = root;
         this.current = current;
         current.streams().forEach(stream -> readable.put(stream.name(), stream));
     }
@@ -44,13 +63,14 @@ public final class ManifestCompiler {
      * @throws SuretyException naming the place and the cause
      */
     public static Manifest compile(String text, Manifest current) {
-        return new ManifestCompiler(current).compile(Entry.parse(text).withFields("streams", "tasks"));
+        return new ManifestCompiler(current, Entry.parse(text).withFields("streams", "tables", "tasks")).compile();
     }
 
     /** A {@link Replanner}. */
     public static Replanner.Replanned replan(String sql, StreamDefinition stream) {
         try {
-            return new Replanner.Replanned(Planner.plan(BoundQuery.of(sql, List.of(stream))), false);
+            return new Replanner.Replanned(
+                    plan(sql, new Manifest(List.of(stream), List.of())).plan(), false);
         } catch (Refusal refusal) {
             return new Replanner.Replanned(null, refusal.isOfUnknownColumn());
         }
@@ -60,7 +80,10 @@ public final class ManifestCompiler {
     public static String render(Manifest manifest) {
         ObjectNode root = Json.MAPPER.createObjectNode();
         ObjectNode streams = root.putObject("streams");
-        manifest.streams().forEach(stream -> StreamFields.write(stream, streams.putObject(stream.name())));
+        for (StreamDefinition stream : manifest.streams()) {
+            ObjectNode section = stream.schema().ofTable() ? root.withObjectProperty("tables") : streams;
+            StreamFields.write(stream, section.putObject(stream.name()));
+        }
         ObjectNode tasks = root.putObject("tasks");
         for (TaskDefinition task : manifest.tasks()) {
             ObjectNode out = tasks.putObject(task.name()).put("sql", task.sql());
@@ -75,27 +98,47 @@ public final class ManifestCompiler {
         return PlanPrinter.print(task.plan(), schema);
     }
 
-    private Manifest compile(Entry root) {
+    private Manifest compile() {
         CatalogSize.requireCounts(
-                root.get("streams").entries().size(),
+                root.get("streams").entries().size()
+                        + root.get("tables").entries().size(),
                 root.get("tasks").entries().size());
         List<StreamDefinition> streams = new ArrayList<>();
-        for (Entry entry : root.get("streams").entries()) {
-            StreamDefinition stream = StreamFields.read(entry);
-            StreamDefinition replaced = readable.put(stream.name(), stream);
-            if (replaced != null && !replaced.name().equals(stream.name())) {
-                throw entry.error("SQL ignores case, so this name is taken by stream " + replaced.name());
+        root.get("streams").entries().forEach(entry -> streams.add(declare(entry, StreamSchema.Kind.STREAM)));
+        for (Entry entry : root.get("tables").entries()) {
+            if (root.get("streams").get(entry.name()).isPresent()) {
+                throw entry.error("streams and tables share their names, and a stream has this one");
             }
-            streams.add(stream);
+            streams.add(declare(entry, StreamSchema.Kind.TABLE));
         }
         List<TaskDefinition> tasks =
-                root.get("tasks").entries().stream().map(this::task).toList();
-        tasks.forEach(task -> checkContract(task, root));
-        // A stream's new max_rate and lateness must also suit the running tasks that this manifest does not mention.
-        current.tasks().stream()
-                .filter(task -> !root.get("tasks").get(task.name()).isPresent() && keepsItsSchema(task.stream()))
-                .forEach(task -> checkContract(task, root));
-        return new Manifest(List.copyOf(streams), tasks);
+                root.get("tasks").entries().stream().map(this::planOnce).toList();
+        Manifest declared = new Manifest(List.copyOf(streams), tasks);
+        // A change to a stream or a task must also suit the running tasks that this manifest does not mention.
+        Manifest all = current.with(declared);
+        all.tasks().stream()
+                .filter(task -> planned.containsKey(task.name()) || keepsItsSchema(task.stream()))
+                .forEach(task -> checkContract(task, all));
+        return declared;
+    }
+
+    private StreamDefinition declare(Entry entry, StreamSchema.Kind kind) {
+        StreamDefinition stream = StreamFields.read(entry, kind);
+        StreamDefinition replaced = readable.put(stream.name(), stream);
+        if (replaced != null && !replaced.name().equals(stream.name())) {
+            throw entry.error("SQL ignores case, so this name is taken by stream " + replaced.name());
+        }
+        return stream;
+    }
+
+    private TaskDefinition planOnce(Entry entry) {
+        TaskDefinition task = planned.get(entry.name());
+        if (task == null) {
+            planning.add(entry.name());
+            task = task(entry);
+            planned.put(planning.removeLast(), task);
+        }
+        return task;
     }
 
     private TaskDefinition task(Entry entry) {
@@ -115,17 +158,24 @@ public final class ManifestCompiler {
             }
         }
         try {
-            BoundQuery query = BoundQuery.of(sql, List.copyOf(readable.values()));
-            return new TaskDefinition(
-                    name, sql, contract, retainMs, query.stream().name(), requireRoom(Planner.plan(query)));
+            PlannedQuery query = requireRoom(plan(sql));
+            return new TaskDefinition(name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream());
         } catch (Refusal refusal) {
             throw new SuretyException(
                     ErrorCode.UNSUPPORTED_QUERY, entry.get("sql").path() + ", " + refusal.getMessage());
         }
     }
 
+    static PlannedQuery plan(String sql, Manifest current) {
+        return new ManifestCompiler(current, Entry.parse("{}")).plan(sql);
+    }
+
+    private PlannedQuery plan(String sql) {
+        return PlannedQuery.of(BoundQuery.of(sql, new Names()));
+    }
+
     /** Measures each plan as it is made, so that too many large ones are never held or sent. */
-    private QueryPlan requireRoom(QueryPlan plan) {
+    private PlannedQuery requireRoom(PlannedQuery plan) {
         long bytes = CatalogSize.bytesOf(plan, CatalogSize.MAX_PLAN_BYTES);
         if (bytes > CatalogSize.MAX_PLAN_BYTES) {
             throw new Refusal("a query's plan may take " + (CatalogSize.MAX_PLAN_BYTES >> 20)
@@ -138,18 +188,77 @@ public final class ManifestCompiler {
         return plan;
     }
 
-    private void checkContract(TaskDefinition task, Entry root) {
-        Entry ceiling = root.get("tasks").get(task.name()).get("contract").get("ceiling");
-        ContractFields.checkCanBeMet(task, stream(task.stream()), ceiling);
+    private void checkContract(TaskDefinition task, Manifest all) {
+        Entry contract = root.get("tasks").get(task.name()).get("contract");
+        if (!Upstream.isInner(task.stream())) {
+            ContractFields.checkCanBeMet(task, stream(task.stream()), contract.get("ceiling"));
+            return;
+        }
+        try {
+            InputContracts.check(task, all, contract);
+        } catch (SuretyException broken) {
+            boolean runs =
+                    current.tasks().stream().anyMatch(running -> running.name().equals(task.name()));
+            throw runs
+                    ? new SuretyException(
+                            ErrorCode.CONFLICT, "this change would break a running task: " + broken.detail())
+                    : broken;
+        }
     }
 
     private boolean keepsItsSchema(String name) {
-        return current.streams().stream()
-                .anyMatch(before -> before.name().equals(name)
-                        && before.schema().hasShapeOf(stream(name).schema()));
+        return Upstream.isInner(name)
+                || current.streams().stream()
+                        .anyMatch(before -> before.name().equals(name)
+                                && before.schema().hasShapeOf(stream(name).schema()));
     }
 
     private StreamDefinition stream(String name) {
         return Objects.requireNonNull(readable.get(name));
+    }
+
+    /** The running streams and tasks, and those of the manifest. */
+    private final class Names implements Catalog {
+        @Override
+        public List<StreamDefinition> streams() {
+            return readable.values().stream()
+                    .filter(stream -> !Upstream.isInner(stream.name()))
+                    .toList();
+        }
+
+        @Override
+        public List<String> taskNames() {
+            return Stream.concat(
+                            current.tasks().stream().map(TaskDefinition::name),
+                            root.get("tasks").entries().stream().map(Entry::name))
+                    .filter(name -> !Upstream.isInner(name))
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public TaskDefinition task(String name) {
+            if (planning.contains(name)) {
+                throw new Refusal("tasks cannot read each other in a cycle: "
+                        + planning.stream()
+                                .dropWhile(earlier -> !earlier.equals(name))
+                                .collect(Collectors.joining(" reads "))
+                        + " reads " + name);
+            }
+            Entry declared = root.get("tasks").get(name);
+            return root.get("tasks").node().has(name)
+                    ? planOnce(declared)
+                    : current.tasks().stream()
+                            .filter(task -> task.name().equals(name))
+                            .findFirst()
+                            .orElseThrow();
+        }
+
+        @Override
+        public TaskDefinition innerTask(BoundQuery part) {
+            PlannedQuery query = requireRoom(PlannedQuery.of(part));
+            return new TaskDefinition(
+                    Upstream.nameOf("part", query), "", INNER, 1_000, query.stream(), query.plan(), query.upstream());
+        }
     }
 }

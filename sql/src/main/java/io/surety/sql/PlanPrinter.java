@@ -164,7 +164,7 @@ final class PlanPrinter {
             case AND, OR -> "(%s " + call.operator() + " %s)";
             case IS_NULL -> "(%s IS NULL)";
             case NOT -> "NOT %s";
-            case ABS, FLOOR, CEIL -> call.operator() + "(%s)";
+            case ABS, FLOOR, CEIL, SORTABLE -> call.operator() + "(%s)";
             case CASE -> "IF(%s, %s, %s)";
             case COALESCE -> "COALESCE(%s, %s)";
             case CAST -> "CAST(%s AS " + call.type() + ")";

@@ -150,7 +150,7 @@ class PlannerTest {
             SELECT DISTINCT home FROM $P                                             | DISTINCT is not supported
             SELECT home FROM $P UNION ALL SELECT home FROM $P                        | UNION is not supported
             SELECT home FROM $P WHERE m > (SELECT g FROM $F)                         | JOIN it USING (window_end)
-            SELECT a.home FROM $P a JOIN $P b USING (window_end)                     | must be global aggregates
+            SELECT a.home FROM $P a JOIN $P b USING (window_end)                     | must be on the right side
             SELECT home FROM $P JOIN $F ON m > g                                     | must be on window_end
             SELECT home FROM $P CROSS JOIN $F                                        | must be on window_end
             SELECT home FROM $P FULL JOIN $F USING (window_end)                      | only JOIN and LEFT JOIN

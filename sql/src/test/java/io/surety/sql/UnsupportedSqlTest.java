@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Refusal;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,7 +79,7 @@ class UnsupportedSqlTest {
     }
 
     private static Throwable assertBoundOrRefused(String sql) {
-        Throwable thrown = catchThrowable(() -> BoundQuery.of(sql.replace("$H", HOMES), Examples.VOLTLINE.streams()));
+        Throwable thrown = catchThrowable(() -> ManifestCompiler.plan(sql.replace("$H", HOMES), Examples.VOLTLINE));
         if (thrown != null) {
             assertThat(thrown)
                     .as(sql)

@@ -43,6 +43,19 @@ class LoadingFilesTest {
                 sql: SELECT meter, load, COUNT(*) AS n FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_end, meter, load
                 contract: {ceiling: 6s}
             """;
+    private static final String JOINED = """
+            streams:
+              s: {columns: {ts: TIMESTAMP, meter: VARCHAR, load: BIGINT}, time: ts, key: [meter], lateness: 5s, clock: manual}
+            tables:
+              owners: {columns: {since: TIMESTAMP, meter: VARCHAR, owner: VARCHAR, rate: BIGINT}, time: since, key: [meter], lateness: 5s, clock: manual}
+            tasks:
+              bills:
+                sql: |
+                  SELECT owner, SUM(load) AS used, SUM(load * rate) AS owed
+                  FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' MINUTE) AS r
+                  JOIN owners FOR SYSTEM_TIME AS OF r.ts AS o ON r.meter = o.meter GROUP BY window_end, owner
+                contract: {ceiling: 6s}
+            """;
     private static final String LOAD = "ingest s a.csv b.csv --replay --from-name {meter}.csv";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -84,6 +97,33 @@ class LoadingFilesTest {
                 assertThat(process.errorReader().readAllAsString()).contains("cannot write");
                 assertThat(process.waitFor()).isOne();
             }
+        }
+    }
+
+    @Test
+    void aTablesFileIsStampedWithItsClockAndJoinedAsOfEachReading() throws IOException, InterruptedException {
+        Files.writeString(dir.resolve("owners.csv"), "meter,owner,rate\na,ann,2\nb,,3\nc,cy,\n");
+        Files.writeString(
+                dir.resolve("later.ndjson"), "{\"meter\":\"a\",\"owner\":\"al\",\"rate\":5}\n{\"meter\":\"c\"}\n");
+        Files.writeString(
+                dir.resolve("a.csv"),
+                "ts,meter,load\n1800000000,a,1\n1800000000,b,2\n1800000000,c,4\n1800000001,a,8\n1800000001,c,16\n");
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply(JOINED, false);
+            site.api().advanceClock("owners", 1_800_000_000_000L);
+            run(site, "ingest owners owners.csv");
+            site.api().advanceClock("owners", 1_800_000_001_000L);
+            run(site, "ingest owners later.ndjson");
+            site.api().advanceClock("owners", 1_900_000_000_000L);
+            run(site, "ingest s a.csv --replay");
+            assertThat(run(site, "results bills --from 1800000060 --limit 1 --format csv")
+                            .lines()
+                            .skip(1))
+                    .containsExactlyInAnyOrder(
+                            "1800000060,ann,1,2,exact,0,1",
+                            "1800000060,,2,6,exact,0,1",
+                            "1800000060,cy,4,,exact,0,1",
+                            "1800000060,al,8,40,exact,0,1");
         }
     }
 

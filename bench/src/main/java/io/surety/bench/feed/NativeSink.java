@@ -24,11 +24,7 @@ public final class NativeSink implements Sink {
 
     public NativeSink(ClusterApi api, ExampleStream stream) throws InterruptedException {
         this.stream = stream;
-        String seed = JsonMapper.shared()
-                .readTree(api.view())
-                .requiredAt("/node/ingest")
-                .asString();
-        client = SuretyClient.connect(List.of(seed), ClientOptions.DEFAULTS.withCredentials(api.credentials()));
+        client = connect(api);
         try {
             writer = client.writer(stream.toString());
             if (!stream.fits(writer.schema())) {
@@ -39,6 +35,14 @@ public final class NativeSink implements Sink {
             client.close();
             throw e;
         }
+    }
+
+    public static SuretyClient connect(ClusterApi api) throws InterruptedException {
+        String seed = JsonMapper.shared()
+                .readTree(api.view())
+                .requiredAt("/node/ingest")
+                .asString();
+        return SuretyClient.connect(List.of(seed), ClientOptions.DEFAULTS.withCredentials(api.credentials()));
     }
 
     @Override

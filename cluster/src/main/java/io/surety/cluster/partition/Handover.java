@@ -91,7 +91,9 @@ final class Handover {
                     int mostBytes = Math.min(request.mostBytes(), mostImportBytes());
                     Extract extract = partition.extract(
                             request.keys(), request.after(), request.skipped(), through, mostBytes, request.withBase());
-                    return Async.after(loop, restMs(extract, mostBytes, nowMs() - startedMs), extract);
+                    return request.paced()
+                            ? Async.after(loop, restMs(extract, mostBytes, nowMs() - startedMs), extract)
+                            : CompletableFuture.completedFuture(extract);
                 })
                 .thenCompose(rested -> rested);
     }
@@ -204,7 +206,8 @@ final class Handover {
                                 mostBytes,
                                 partition.closedThrough()
                                         == Objects.requireNonNull(entry.parent())
-                                                .origin()));
+                                                .origin(),
+                                true));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();

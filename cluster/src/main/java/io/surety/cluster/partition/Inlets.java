@@ -1,5 +1,6 @@
 package io.surety.cluster.partition;
 
+import io.surety.cluster.results.TaskInlet;
 import io.surety.cluster.services.NodeServices;
 import io.surety.dataflow.feed.Mark;
 import io.surety.dataflow.host.Inlet;
@@ -8,6 +9,7 @@ import io.surety.operators.graph.Start;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.Edge;
+import io.surety.query.graph.Routing;
 import io.surety.storage.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,18 @@ record Inlets(NodeServices services, Loop loop, int partition, LongFunction<Vert
     Inlet open(Edge edge, Start start, Runnable onInput) {
         return switch (edge.from().kind()) {
             case VERTEX -> new PulledInlet(loop, fromVertex(edge, start.keys()), onInput);
-            case STREAM, TABLE, TASK, GLOBALS, ROWS, COUNTS -> throw cannotPull(edge);
+            case TABLE ->
+                new PulledInlet(
+                        loop,
+                        new TableSupply(
+                                services,
+                                loop,
+                                edge.from().name(),
+                                edge.routing() == Routing.BROADCAST ? HashRange.ALL : start.keys(),
+                                start.position()),
+                        onInput);
+            case TASK -> new TaskInlet(services, loop, edge.from().name(), start.keys(), onInput);
+            case STREAM, GLOBALS, ROWS, COUNTS -> throw cannotPull(edge);
         };
     }
 

@@ -23,12 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of the graph that run beside one replica of a partition, kept in line with the map. Used on its loop. */
 final class PartitionOperators {
+    private static final long TICK_MS = 250;
+
     private final NodeServices services;
     private final PartLoop loop;
     private final LocalPartition local;
     private final ValueIndexes indexes;
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
     private final Map<Long, VertexPart> vertices = new TreeMap<>();
+    private boolean ticking;
 
     PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local, ValueIndexes indexes) {
         this.services = services;
@@ -39,6 +42,9 @@ final class PartitionOperators {
 
     void update(ClusterMap map, long streamId, PartitionEntry entry) {
         updateVertices(map, streamId, entry);
+        if (!ticking) {
+            tick();
+        }
         Set<Long> unwanted = new TreeSet<>(tasks.keySet());
         for (TaskEntry task : map.tasksOf(streamId)) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade()) {
@@ -94,6 +100,15 @@ final class PartitionOperators {
         }
         unwanted.forEach(
                 id -> Objects.requireNonNull(vertices.remove(id)).part().delete());
+    }
+
+    /** While a partition holds its slides, no close tells a {@link DuePartition}'s vertices that time has passed. */
+    private void tick() {
+        ticking = !vertices.isEmpty();
+        if (ticking) {
+            vertices.values().forEach(vertex -> vertex.part().wake());
+            loop.schedule(TICK_MS, this::tick);
+        }
     }
 
     /** A vertex gives up its spare replicas once every task that needs it has. */

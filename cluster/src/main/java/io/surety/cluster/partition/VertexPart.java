@@ -59,7 +59,13 @@ final class VertexPart {
                 (edge, start, onInput) -> inlets.open(vertex.inputs().get(edge), start, onInput));
         Job job = new Job(placed.id(), "the rows of " + vertex.name(), entry.keys(), placed.startAt(entry));
         this.part = new FeedPart(
-                services.hosting(), partLoop, FeedId.vertex(placed.id(), entry.number()), job, local, wiring, duty);
+                services.hosting(),
+                partLoop,
+                FeedId.vertex(placed.id(), entry.number()),
+                job,
+                ofBlocks == null ? new DuePartition(local, services, placed.streamId(), entry.number()) : local,
+                wiring,
+                duty);
     }
 
     FeedPart part() {

@@ -27,17 +27,16 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
 
     @Override
     public PulledInlet.@Nullable Stretch past(long slide) {
-        return past(slide, stream -> {
-            List<PartitionEntry> owners = stream.ownersOf(slide + 1);
-            return owners.isEmpty()
-                    ? null
-                    : new PulledInlet.Stretch(
-                            owners.stream()
-                                    .mapToLong(PartitionEntry::through)
-                                    .min()
-                                    .orElseThrow(),
-                            owners.stream().map(PartitionEntry::number).toList());
-        });
+        return past(slide, stream -> stretchOf(stream.ownersOf(slide + 1)));
+    }
+
+    /** The slides for which some partitions all hold their keys. Null for none. */
+    static PulledInlet.@Nullable Stretch stretchOf(List<PartitionEntry> owners) {
+        return owners.isEmpty()
+                ? null
+                : new PulledInlet.Stretch(
+                        owners.stream().mapToLong(PartitionEntry::through).min().orElseThrow(),
+                        owners.stream().map(PartitionEntry::number).toList());
     }
 
     /** The slides before the vertex's start are empty. Later ones are at partitions of the stream that it runs beside. */

@@ -12,6 +12,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Puts results together from a task's feeds: the header, the globals and each partition's rows. */
 final class ResultAssembler {
@@ -58,21 +59,45 @@ final class ResultAssembler {
 
     /** Publishes a result that needs no more reads. Throws if the query fails there; later ones can still be made. */
     ResultLines make(long windowEnd) {
-        RowView view = view();
-        ResultHeader header = header();
-        Globals globals = rows.globalsAt(windowEnd);
-        String failure = view.settle(windowEnd, globals, header.failure());
+        String failure = publish(windowEnd);
         if (failure != null) {
             throw new SuretyException(
                     ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
         }
-        view.publish();
+        ResultHeader header = header();
+        return new ResultLines(
+                task.name(),
+                windowEnd,
+                header,
+                header.gaps(backups.gapsIn(task, windowEnd)),
+                globalsAt(header, windowEnd),
+                view(),
+                nextChange());
+    }
+
+    /** Makes such a result the view's. Returns why the query fails there, if it does. */
+    @Nullable
+    String publish(long windowEnd) {
+        ResultHeader header = header();
+        String failure = header.failureOfInput() != null
+                ? header.failureOfInput()
+                : view().settle(windowEnd, globalsAt(header, windowEnd), header.failure());
+        if (failure == null) {
+            view().publish();
+        }
+        return failure;
+    }
+
+    /** The first slide, from the last result on, whose result may have other rows. */
+    long nextChange() {
         // The next header may tell of a failure among rows that are not read here.
-        long nextChange = Math.min(
+        return Math.min(
                 rows.nextPossibleChange(),
                 Objects.requireNonNull(headers.peek()).slide() + 1);
-        return new ResultLines(
-                task.name(), windowEnd, header, backups.gapsIn(task, windowEnd), globals, view, nextChange);
+    }
+
+    private Globals globalsAt(ResultHeader header, long windowEnd) {
+        return header.shown(task.plan(), rows.globalsAt(windowEnd));
     }
 
     long heapBytes() {

@@ -1,8 +1,8 @@
 package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
+import io.surety.control.InputFlaw;
 import io.surety.control.ResultHeader;
-import io.surety.control.catalog.Backups;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.RowView;
@@ -32,7 +32,7 @@ final class ResultLines {
             String task,
             long windowEnd,
             ResultHeader header,
-            List<Backups.Gap> gaps,
+            List<InputFlaw.Gap> gaps,
             Globals globals,
             RowView view,
             long nextChange) {
@@ -100,17 +100,22 @@ final class ResultLines {
         boolean degraded = header.degraded(globals);
         ResultHeader.Coverage coverage = header.coverage();
         return "\"level\":\"" + (header.exact(globals) ? "exact" : "approximate") + "\",\"rank_error\":"
-                + number(globals.rankError())
+                + (header.hasRankBound() ? number(globals.rankError()) : "null")
                 + ",\"complete\":" + coverage.complete() + ",\"coverage\":" + number(coverage.share())
                 + ",\"degraded\":" + degraded + ",\"delayed\":" + delayed
+                + (header.inexactInputs().isEmpty()
+                        ? ""
+                        : ",\"inputs\":" + Json.MAPPER.writeValueAsString(header.inexactInputs()))
                 + (delayed || degraded ? ",\"cause\":" + Json.MAPPER.writeValueAsString(header.shownCause()) : "");
     }
 
     /** Several gaps are shown as one, from the first to the last. */
-    private static String gap(List<Backups.Gap> gaps) {
+    private static String gap(List<InputFlaw.Gap> gaps) {
         return gaps.isEmpty()
                 ? ""
-                : ",\"gap\":[" + gaps.getFirst().from() + "," + gaps.getLast().to() + "]";
+                : ",\"gap\":["
+                        + gaps.stream().mapToLong(InputFlaw.Gap::from).min().orElseThrow() + ","
+                        + gaps.stream().mapToLong(InputFlaw.Gap::to).max().orElseThrow() + "]";
     }
 
     private static String number(double value) {

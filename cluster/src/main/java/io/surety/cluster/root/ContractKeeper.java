@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.cluster.services.FailedSlides;
 import io.surety.control.HeldSlides;
+import io.surety.control.InputFlaw;
 import io.surety.control.ResultHeader;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -166,7 +167,8 @@ final class ContractKeeper {
             long after,
             long through,
             @Nullable Tally tally,
-            List<FailedSlides> failures) {
+            List<FailedSlides> failures,
+            List<InputFlaw> inputs) {
         List<Span.Item> headers = new ArrayList<>();
         long done = after;
         while (done < through) {
@@ -191,7 +193,15 @@ final class ContractKeeper {
             long readings = tally == null ? Globals.UNCOUNTED : tally.slideReadings();
             headers.add(new Span.Item(
                     done,
-                    new ResultHeader(alarm.nowMs(), ceilingMs, contract.rankError(), cause, covered, failure, readings)
+                    new ResultHeader(
+                                    alarm.nowMs(),
+                                    ceilingMs,
+                                    contract.rankError(),
+                                    cause,
+                                    covered,
+                                    failure,
+                                    readings,
+                                    inputs)
                             .encode()));
         }
         return new Span(after, through, headers);

@@ -2,14 +2,12 @@ package io.surety.cluster.root;
 
 import io.surety.api.Achieved;
 import io.surety.control.ControlMachine;
+import io.surety.control.DecidedRun;
 import io.surety.control.ResultHeader;
 import io.surety.control.catalog.TaskEntry;
-import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;
-import io.surety.storage.SlideLog;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a task's newest labels from what was decided, so it costs nothing unasked and outlives a change of controller. */
@@ -36,23 +34,13 @@ final class RecentLabels {
 
     /** Null while this node's copy of the newest result is under repair. */
     static @Nullable Sum of(ControlMachine machine, TaskEntry task, long newest) {
-        SlideLog headers = machine.feed(FeedId.results(task.id())).log();
-        SlideLog globals = machine.feed(FeedId.globals(task.id())).log();
+
         RecentLabels sum = new RecentLabels();
         long after = Math.max(task.start(), newest - SPAN_SECONDS);
         try {
             for (long end = newest; end > after; end -= task.plan().slideSeconds()) {
-                // A header stands at the last slide of its run.
-                long headerAt = headers.nextItem(end - 1);
-                if (headers.heldThrough(end - 1) < headerAt) {
-                    break;
-                }
-                byte[] values = globals.get(end);
-                sum.addOlder(
-                        task.plan(),
-                        end,
-                        ResultHeader.decode(Objects.requireNonNull(headers.get(headerAt))),
-                        values == null ? Globals.ofEmptyWindows(task.plan()) : Globals.decode(values));
+                DecidedRun run = DecidedRun.from(machine, task, end);
+                sum.addOlder(task.plan(), end, run.header(), run.globals());
             }
         } catch (MissingSlidesException _) {
             // Older results are no longer retained, or are under repair.

@@ -4,6 +4,7 @@ import io.surety.cluster.services.FailedSlides;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlMachine;
 import io.surety.control.ControlReplica;
+import io.surety.control.InputFlaw;
 import io.surety.control.ResultHeader;
 import io.surety.control.Strain;
 import io.surety.control.catalog.StreamEntry;
@@ -18,6 +19,7 @@ import io.surety.mesh.Nudge;
 import io.surety.operators.Globals;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ final class TaskRoot {
     private final RowProgress rows;
     private final GatherProgress gather;
     private final ContractKeeper keeper;
+    private final InputLabels inputs;
     private final Set<FeedId> deciding = new HashSet<>();
     private boolean justCommitted;
     private boolean stopped;
@@ -72,6 +76,7 @@ final class TaskRoot {
         this.gather = new GatherProgress(services, loop, taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastCoverage(task));
+        this.inputs = new InputLabels(control, task, resultsThrough(), () -> loop.schedule(RETRY_DELAY_MS, wake));
         ClusterClock clock = services.links().clock();
         this.keeper = new ContractKeeper(
                 loop,
@@ -134,12 +139,15 @@ final class TaskRoot {
 
     private void advanceGlobals(StreamEntry stream, TaskEntry task) {
         long known = windows.throughFrom(globalsThrough());
+        if (task.plan().keyed() == null && known > globalsThrough()) {
+            known = inputs.alikeThrough(resultsThrough(), known);
+        }
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known), true);
         } else if (stream.hasCeilingAt(oldestResult) && oldestResult > globalsThrough()) {
             Globals estimate = keeper.approximateGlobals(stream, task, oldestResult);
-            if (estimate != null) {
+            if (estimate != null && (task.plan().keyed() != null || knowsInputs(oldestResult))) {
                 decideGlobals(
                         new Span(
                                 globalsThrough(),
@@ -163,7 +171,9 @@ final class TaskRoot {
             return;
         }
         Milestone.ROWS_COMPLETE.passed(services.links(), FeedId.results(taskId), complete);
-        long made = task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete;
+        long made = inputs.alikeThrough(
+                resultsThrough(),
+                task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete);
         if (made == resultsThrough()) {
             if (stream.hasCeilingAt(oldestResult)) {
                 keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
@@ -176,9 +186,13 @@ final class TaskRoot {
     }
 
     private void decideAlone(long windowEnd, @Nullable Tally tally) {
-        if (tally != null) {
+        if (tally != null && knowsInputs(windowEnd)) {
             decideResults(FeedId.results(taskId), windowEnd, () -> List.of(headersUpTo(windowEnd, tally)));
         }
+    }
+
+    private boolean knowsInputs(long oldestResult) {
+        return inputs.alikeThrough(resultsThrough(), oldestResult) == oldestResult;
     }
 
     /** Whether a result's globals were estimated, as only those of the oldest undecided one can be. */
@@ -254,12 +268,17 @@ final class TaskRoot {
     }
 
     private ControlMachine.Decision headersUpTo(long through, @Nullable Tally tally) {
-        List<FailedSlides> failures = task().plan().gathersAcrossPartitions()
+        List<InputFlaw> flaws = inputs.at(through);
+        Predicate<HashRange> withheld =
+                keys -> (tally != null && tally.coverage().withholds(keys))
+                        || InputFlaw.ofKind(InputFlaw.Withheld.class, flaws)
+                                .anyMatch(part -> part.keys().contains(keys));
+        List<FailedSlides> failures = task().plan().gathersAcrossPartitions() && !withheld.test(HashRange.ALL)
                 ? gather.failures()
-                : rows.failures(keys -> tally != null && tally.coverage().withholds(keys));
+                : rows.failures(withheld);
         return new ControlMachine.Decision(
                 FeedId.results(taskId),
-                keeper.label(stream(), task(), resultsThrough(), through, tally, failures),
+                keeper.label(stream(), task(), resultsThrough(), through, tally, failures, flaws),
                 false);
     }
 

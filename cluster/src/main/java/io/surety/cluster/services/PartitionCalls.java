@@ -46,9 +46,10 @@ public final class PartitionCalls {
      * Asks for the readings of some keys in the closed slides past {@code after}, but for the first {@code skipped}.
      *
      * @param withBase whether a table also gives its rows as of {@code after}
+     * @param paced whether a backlog is background work, as a split's is
      */
     public record ExtractRequest(
-            FeedId blocks, HashRange keys, long after, int skipped, int mostBytes, boolean withBase) {}
+            FeedId blocks, HashRange keys, long after, int skipped, int mostBytes, boolean withBase, boolean paced) {}
 
     /** Asks for the rows of some keys in a vertex's slides past {@code after}. */
     public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after) {}
@@ -75,13 +76,15 @@ public final class PartitionCalls {
                             .putSigned(request.after)
                             .putVarint(request.skipped)
                             .putVarint(request.mostBytes)
-                            .putBoolean(request.withBase),
+                            .putBoolean(request.withBase)
+                            .putBoolean(request.paced),
                     in -> new ExtractRequest(
                             FeedId.read(in),
                             new HashRange(in.getVarint(), in.getVarint()),
                             in.getSigned(),
                             in.getCount(Integer.MAX_VALUE),
                             in.getCount(Extract.MAX_BYTES),
+                            in.getBoolean(),
                             in.getBoolean())),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 

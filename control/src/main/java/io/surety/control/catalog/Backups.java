@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -104,6 +105,18 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
     /** The gaps that a result's window overlaps, oldest first. */
     public List<Gap> gapsIn(TaskEntry task, long windowEnd) {
         return gaps.stream().filter(gap -> gap.touches(task, windowEnd)).toList();
+    }
+
+    /** A slide up to which results overlap the same gaps as this one. */
+    public long sameGapsThrough(TaskEntry task, long windowEnd) {
+        return gaps.stream()
+                .flatMapToLong(gap -> LongStream.of(
+                        gap.from,
+                        gap.decided.getOrDefault(task.id(), gap.from),
+                        gap.to + GlobalWindow.longestSeconds(task.plan()) - 1))
+                .filter(edge -> edge >= windowEnd)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     long highestFloor(String family) {

@@ -171,6 +171,10 @@ public final class CatalogEdits {
     }
 
     private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (stream.schema().kind() != wanted.schema().kind()) {
+            throw conflict("streams and tables share their names, and " + stream.name() + " is a "
+                    + (stream.schema().ofTable() ? "table" : "stream"));
+        }
         if (!stream.schema().hasShapeOf(wanted.schema())) {
             throw conflict("the columns, time, key, sequence, time_unit and time_zone of stream " + stream.name()
                     + " cannot change; create a stream under a new name");

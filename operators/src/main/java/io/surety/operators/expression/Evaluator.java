@@ -1,5 +1,6 @@
 package io.surety.operators.expression;
 
+import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Expression.Constants;
@@ -44,6 +45,7 @@ public final class Evaluator {
             case AND -> connect(first, last, 0);
             case OR -> connect(first, last, 1);
             case NOT -> not(first);
+            case SORTABLE -> sortable(first);
             case IS_NULL -> isNull(first);
             case CASE -> choose(Vector.allocate(call.type(), size), first, operands.get(1), last);
             case COALESCE -> choose(Vector.allocate(call.type(), size), isNull(first), last, first);
@@ -81,6 +83,14 @@ public final class Evaluator {
         Vector result = booleans().inherit(operand);
         for (int row = 0; row < size; row++) {
             result.numbers()[row] = operand.numbers()[row] ^ 1;
+        }
+        return result;
+    }
+
+    private Vector sortable(Vector operand) {
+        Vector result = Vector.allocate(ColumnType.BIGINT, size).inherit(operand);
+        for (int row = 0; row < size; row++) {
+            result.numbers()[row] = Numbers.sortable(operand.numbers()[row], ColumnType.DOUBLE);
         }
         return result;
     }

@@ -6,8 +6,11 @@ import java.util.Objects;
 
 /** Every operator that a stored vertex can name. */
 public final class OperatorTypes {
-    private static final Map<Class<?>, OperatorType<OperatorSpec>> TYPES =
-            Map.ofEntries(register(OperatorSpec.Rekey.class, Rekey::new));
+    private static final Map<Class<?>, OperatorType<OperatorSpec>> TYPES = Map.ofEntries(
+            register(OperatorSpec.Rekey.class, Rekey::new),
+            register(OperatorSpec.TaskRows.class, TaskRows::new),
+            register(OperatorSpec.TableJoin.class, TableJoin::new),
+            register(OperatorSpec.KeyJoin.class, KeyJoin::new));
 
     private OperatorTypes() {}
 

@@ -30,6 +30,13 @@ public final class Parcel {
         return out.toBytes();
     }
 
+    /** Of batches that are encoded already, and not empty. */
+    public static byte[] of(List<byte[]> batches) {
+        ByteWriter out = new ByteWriter().putByte(VERSION);
+        batches.forEach(out::putBytes);
+        return out.toBytes();
+    }
+
     public static List<ReadingBatch> decode(StreamSchema schema, byte[] parcel) {
         return batchesOf(parcel).stream()
                 .map(batch -> ReadingBatch.decode(schema, batch))

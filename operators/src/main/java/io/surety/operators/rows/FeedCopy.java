@@ -5,8 +5,10 @@ import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowMap;
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.KeyedPlan;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -39,6 +41,7 @@ final class FeedCopy {
             remove(rows, rows.find(key));
         }
         BitSet upserted = new BitSet();
+        List<Row> entering = new ArrayList<>();
         for (Row row : delta.upserted()) {
             if (!wanted.test(row)) {
                 continue;
@@ -46,7 +49,7 @@ final class FeedCopy {
             growth.expect(2 * row.heapBytes());
             int number = rows.find(row);
             if (number == RowMap.ABSENT) {
-                pending.add(row, 1);
+                entering.add(row);
                 textBytes += textBytesOf(row);
                 number = rows.add(row);
                 size++;
@@ -61,6 +64,8 @@ final class FeedCopy {
                 remove(rows, number);
             }
         }
+        // A row whose text has changed has a new key here, but not in the result, which its old form must leave first.
+        entering.forEach(row -> pending.add(row, 1));
     }
 
     private void remove(RowMap rows, int number) {

@@ -56,17 +56,23 @@ final class RowKeys {
         return sorted.subList(first, end);
     }
 
-    /** Passes the keys of a result's rows that are in withheld partitions. For a plan whose rows stand alone. */
+    /** Passes the keys of a result's rows that are in withheld partitions. Unless those are all, the rows must stand alone. */
     static Predicate<Row> withheld(QueryPlan plan, List<HashRange> withheld) {
-        if (withheld.isEmpty()) {
-            return _ -> false;
+        if (withheld.isEmpty() || withheld.contains(HashRange.ALL)) {
+            return _ -> !withheld.isEmpty();
         }
         Gather.Branch branch = plan.gather().rows();
         KeyedPlan.Feed feed = Objects.requireNonNull(plan.keyed()).feeds().get(branch.feed());
         ColumnType type = feed.columns().get(feed.routingColumn());
         int column = feed.routingColumn();
         for (Stage stage : branch.stages()) {
-            column = ((Stage.Select) stage).columns().indexOf(new Expression.Input(column, type));
+            // A derived stream's key may be shown as null, where it holds 0 or no text.
+            Expression held = new Expression.Input(column, type);
+            column = ((Stage.Select) stage)
+                    .columns().stream()
+                            .map(shown -> shown.equals(held) || shown.isOrIsNull(held))
+                            .toList()
+                            .indexOf(true);
         }
         ToLongFunction<Row> hash = hashOf(column, type);
         return key -> withheld.stream().anyMatch(keys -> keys.contains(hash.applyAsLong(key)));
@@ -83,7 +89,7 @@ final class RowKeys {
 
     private static ToLongFunction<Row> hashOf(int column, ColumnType type) {
         return type.kind() == ColumnType.Kind.VARCHAR
-                ? row -> Routing.hashOf(row.text(column))
+                ? row -> Routing.hashOf(row.isNull(column) ? "" : row.text(column))
                 : row -> Routing.hashOf(row.number(column));
     }
 

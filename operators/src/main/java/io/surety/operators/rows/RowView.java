@@ -11,9 +11,11 @@ import io.surety.operators.stage.Row;
 import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.Json;
+import io.surety.query.graph.FlatRows;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
@@ -188,6 +190,27 @@ public final class RowView {
     /** Whether no partition has a row, not even one that the gather leaves out. */
     public boolean hasNoInput() {
         return failingPartitions.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
+    }
+
+    /** The settled result's rows as {@link FlatRows}, in key order. */
+    public ReadingBatch asReadings(long windowEnd) {
+        List<Row> all = rows.rows();
+        ReadingBatch batch = new ReadingBatch(FlatRows.schemaOf(plan), all.size());
+        for (Row row : all) {
+            int added = batch.addRow();
+            batch.longs(FlatRows.TIME)[added] = windowEnd * 1000 - 1;
+            batch.longs(FlatRows.PRESENT)[added] = 1;
+            for (int column = 0; column < row.width(); column++) {
+                String[] texts = batch.strings(FlatRows.valueOf(column));
+                if (texts.length > 0) {
+                    texts[added] = row.isNull(column) ? "" : row.text(column);
+                } else {
+                    batch.longs(FlatRows.valueOf(column))[added] = row.number(column);
+                }
+                batch.longs(FlatRows.flagOf(column))[added] = row.isNull(column) ? 0 : 1;
+            }
+        }
+        return batch;
     }
 
     /** Writes {@code "globals":{...},"columns":[...]} for the published result. */

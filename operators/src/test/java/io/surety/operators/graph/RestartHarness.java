@@ -35,7 +35,7 @@ public final class RestartHarness {
     private BlockSource blocks;
     private History blocksHistory = History.NONE;
 
-    private record Input(History history, List<Delivery.Piece> pieces) {}
+    private record Input(History history, List<Delivery.Piece> pieces, boolean ofTable) {}
 
     /** For the slides (first, last]. Edges are then added in the vertex's order. */
     public RestartHarness(Function<Start, Operator> type, long first, long last) {
@@ -51,7 +51,13 @@ public final class RestartHarness {
     }
 
     public RestartHarness edge(History history, List<Delivery.Piece> pieces) {
-        edges.add(new Input(history, pieces));
+        edges.add(new Input(history, pieces, false));
+        return this;
+    }
+
+    /** An edge whose first slide after a start also brings all the earlier pieces. */
+    public RestartHarness table(List<Delivery.Piece> changes) {
+        edges.add(new Input(History.NONE, changes, true));
         return this;
     }
 
@@ -134,6 +140,9 @@ public final class RestartHarness {
                                     slide,
                                     Long.MAX_VALUE,
                                     input.pieces.stream()
+                                            .map(piece -> input.ofTable && piece.slide() <= from
+                                                    ? new Delivery.Piece(from + 1, 0, piece.value())
+                                                    : piece)
                                             .filter(piece -> piece.slide() > slide)
                                             .toList())
                             .upTo(closed);

@@ -3,11 +3,37 @@ package io.surety.query.graph;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.surety.protocol.StreamSchema;
+import java.util.List;
 
 /** An operator's settings. The names are stored, and never change. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
-@JsonSubTypes({@JsonSubTypes.Type(value = OperatorSpec.Rekey.class, name = "rekey")})
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = OperatorSpec.Rekey.class, name = "rekey"),
+    @JsonSubTypes.Type(value = OperatorSpec.TaskRows.class, name = "task_rows"),
+    @JsonSubTypes.Type(value = OperatorSpec.TableJoin.class, name = "table_join"),
+    @JsonSubTypes.Type(value = OperatorSpec.KeyJoin.class, name = "key_join")
+})
 public interface OperatorSpec {
     /** Copies a stream's readings, with the columns of the same names in another schema. */
     record Rekey(StreamSchema output) implements OperatorSpec {}
+
+    /**
+     * Copies some columns of a task's {@link FlatRows}, all of them at each of its results.
+     *
+     * @param keepsKey whether a row affects only those of the reading task whose first key column is the same
+     */
+    record TaskRows(StreamSchema input, List<Integer> columns, StreamSchema output, boolean keepsKey)
+            implements OperatorSpec {}
+
+    /**
+     * Joins each reading of its first edge to the table of its second, as of the reading's time.
+     *
+     * @param local whether the first edge is the partition's own blocks
+     * @param tableColumns those of the table's {@link FlatRows} that make the right side
+     */
+    record TableJoin(Join join, boolean local, StreamSchema table, List<Integer> tableColumns)
+            implements OperatorSpec {}
+
+    /** Joins the readings that its two edges have in each slide. */
+    record KeyJoin(Join join) implements OperatorSpec {}
 }

@@ -96,6 +96,11 @@ public sealed interface Expression {
         return contains(part -> part instanceof Global || part instanceof WindowEnd);
     }
 
+    /** Whether it is another expression {@link #when} some filter is true. */
+    default boolean isOrIsNull(Expression other) {
+        return this instanceof Call call && equals(when(call.operands().getFirst(), other));
+    }
+
     /** Whether some input might make it overflow or divide by zero. */
     default boolean canFail() {
         return contains(part -> part instanceof Call call

@@ -1,11 +1,17 @@
 package io.surety.query.plan;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a rule to every part of a plan's expressions over readings, and another to those over rows and globals. */
-record PlanRewrite(UnaryOperator<Expression> overReadings, UnaryOperator<Expression> overRows) {
+record PlanRewrite(
+        UnaryOperator<Expression> overReadings, UnaryOperator<Expression> overRows, IntUnaryOperator keyPosition) {
+    PlanRewrite(UnaryOperator<Expression> overReadings, UnaryOperator<Expression> overRows) {
+        this(overReadings, overRows, IntUnaryOperator.identity());
+    }
+
     QueryPlan of(QueryPlan plan) {
         KeyedPlan keyed = plan.keyed();
         Gather gather = plan.gather();
@@ -44,7 +50,7 @@ record PlanRewrite(UnaryOperator<Expression> overReadings, UnaryOperator<Express
         return new WindowAggregation(
                 window.windowSeconds(),
                 rewritten(window.where(), overReadings),
-                window.keyPositions(),
+                each(window.keyPositions(), keyPosition::applyAsInt),
                 each(window.valueGroups(), group -> group.rewrite(overReadings)),
                 each(window.aggregates(), this::aggregate));
     }

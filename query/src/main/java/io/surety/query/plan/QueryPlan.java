@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Column;
 import io.surety.query.Json;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,17 @@ public record QueryPlan(
                 VERSION, slideSeconds, offsetSeconds, newGlobals, newKeyed, newGather, columns, failsAtOnceThrough);
     }
 
+    /** For a stream whose columns, and positions in the key, have other numbers. */
+    public QueryPlan renumbered(IntUnaryOperator column, IntUnaryOperator keyPosition) {
+        return new PlanRewrite(
+                        part -> part instanceof Expression.Input input
+                                ? new Expression.Input(column.applyAsInt(input.index()), input.type())
+                                : part,
+                        part -> part,
+                        keyPosition)
+                .of(this);
+    }
+
     public QueryPlan failingAtOnceThrough(@Nullable Long slide) {
         return new QueryPlan(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, slide);
     }
@@ -104,6 +116,30 @@ public record QueryPlan(
     /** Whether the gather does more than project each partition's rows, and so needs them all in one place. */
     public boolean gathersAcrossPartitions() {
         return keyed != null && !rowsStandAlone();
+    }
+
+    /** Where in the stream's key a column of the gather's rows comes from unchanged, or -1 if it does not. */
+    public int keyPositionOf(int rowColumn) {
+        if (keyed == null || gather.rows().feed() == Gather.NO_FEED) {
+            return -1;
+        }
+        KeyedPlan.Feed feed = keyed.feeds().get(gather.rows().feed());
+        int column = rowColumn;
+        for (Stage stage : Stream.concat(feed.stages().stream(), gather.rows().stages().stream())
+                .toList()
+                .reversed()) {
+            column = switch (stage) {
+                case Stage.Select select ->
+                    select.columns().get(column) instanceof Expression.Input input ? input.index() : -1;
+                case Stage.Regroup regroup -> column < regroup.keyCount() ? column : -1;
+                case Stage.Top _ -> column;
+            };
+            if (column < 0) {
+                return -1;
+            }
+        }
+        List<Integer> positions = keyed.windows().get(feed.window()).keyPositions();
+        return column < positions.size() ? positions.get(column) : -1;
     }
 
     /** Whether subscribers can divide the rows among them by the hash of the stream's first key column. */

@@ -16,18 +16,32 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One task as it would run, in lines of text for people. */
-public record Explanation(List<String> plan, List<String> shares, List<String> state, List<String> fallbacks) {
+public record Explanation(
+        List<String> graph, List<String> plan, List<String> shares, List<String> state, List<String> fallbacks) {
     /** Explains a task of {@code declared}, as if that were applied on top of {@code current}. */
     public static Explanation of(TaskDefinition task, Manifest declared, Manifest current) {
-        StreamDefinition stream = Stream.concat(declared.streams().stream(), current.streams().stream())
+        Manifest all = withTerms(current.with(declared).withInner());
+        StreamDefinition stream = all.streams().stream()
                 .filter(candidate -> candidate.name().equals(task.stream()))
                 .findFirst()
                 .orElseThrow();
         return new Explanation(
+                GraphLines.of(task, all),
                 ManifestCompiler.explain(task, stream.schema()),
                 shares(task, declared, current),
                 StateEstimate.of(task.plan(), stream, Durations::format),
                 Fallbacks.of(task, stream));
+    }
+
+    /** Gives each derived stream the terms of its clock, as the catalog will. */
+    private static Manifest withTerms(Manifest all) {
+        List<StreamDefinition> derived = all.streams().stream()
+                .flatMap(stream -> all.streams().stream()
+                        .filter(clock -> stream.derivation() != null
+                                && stream.derivation().clock().equals(clock.name()))
+                        .map(stream::following))
+                .toList();
+        return all.with(new Manifest(derived, List.of()));
     }
 
     private static List<String> shares(TaskDefinition task, Manifest declared, Manifest current) {

@@ -331,6 +331,7 @@ final class RowBuilder {
     private void fillMissing(int column) {
         if (stamps(column)) {
             readings.longs(column)[reading] = stampMs.getAsLong();
+            filled++;
         } else if (!mayBeNull(column)) {
             refuse(column, "is missing");
         } else if (hasUnknownField) {

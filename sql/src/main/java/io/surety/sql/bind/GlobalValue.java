@@ -1,5 +1,6 @@
 package io.surety.sql.bind;
 
+import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.WindowAggregate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ public record GlobalValue(Source.Groups groups, @Nullable Expression guard, int 
 
     static boolean canBeCounted(WindowAggregate aggregate) {
         return switch (aggregate.kind()) {
-            case COUNT, SUM, AVG, MIN, MAX, QUANTILE -> true;
+            case COUNT, SUM, AVG, MIN, MAX, QUANTILE ->
+                !aggregate.argumentType().equals(ColumnType.DOUBLE);
             default -> false;
         };
     }

@@ -1,7 +1,6 @@
 package io.surety.sql.bind;
 
 import io.surety.protocol.ColumnType;
-import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Expression.Input;
@@ -12,8 +11,10 @@ import io.surety.query.plan.WindowAggregate.Kind;
 import io.surety.sql.bind.Relation.Field;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -34,28 +35,27 @@ final class Grouping {
     /** The grouped rows, and the rule that makes an expression from {@link #binder} refer to them. */
     record Result(Relation relation, UnaryOperator<Expression> adapt) {}
 
-    Grouping(SqlSelect select, Scope scope, StreamSchema schema, Consumed consumed) {
+    Grouping(SqlSelect select, Scope scope, Consumed consumed) {
         this.consumed = consumed;
         input = scope.relation();
         inputBinder = scope.binder(consumed);
         overReadings = input.source() instanceof Source.Readings;
-        if (input.source() instanceof Source.Readings(long windowSeconds) && windowSeconds == 0) {
+        if (input.source() instanceof Source.Readings readings && readings.windowSeconds() == 0) {
             throw new Refusal(Objects.requireNonNull(select.getFrom()), "a stream is read through HOP or TUMBLE");
         }
         boolean byWindowEnd = false;
+        Set<Expression> seen = new HashSet<>();
         for (SqlNode item : Objects.<List<SqlNode>>requireNonNullElse(select.getGroup(), List.of())) {
             Expression key = inputBinder.bind(item);
             byWindowEnd |= key instanceof Expression.WindowEnd;
-            if (!key.readsInput() || keys.contains(key)) {
+            if (!key.readsInput() || !seen.add(key)) {
                 continue;
             }
-            if (overReadings
-                    && !(key instanceof Input column && schema.keyColumns().contains(column.index()))) {
-                throw new Refusal(item, "readings can be grouped only by window_end and the stream's key columns");
-            }
+            columnsOf(key, item).stream()
+                    .filter(column -> !keys.contains(column))
+                    .forEach(keys::add);
             String name = item instanceof SqlIdentifier identifier ? identifier.names.getLast() : item.toString();
-            keyFields.add(new Field(name, new Input(keys.size(), key.type())));
-            keys.add(key);
+            keyFields.add(new Field(name, overKeys(key)));
         }
         if (!byWindowEnd) {
             SqlNode place = select.getGroup() == null ? select : select.getGroup();
@@ -65,6 +65,19 @@ final class Grouping {
             throw new Refusal(select, "global aggregates are already one row a slide, and cannot be grouped again");
         }
         requireFixedForReading(input.filter(), Objects.requireNonNullElse(select.getWhere(), select));
+    }
+
+    /** A column that may be null is grouped by as it is held, so that it can be a derived stream's key. */
+    private List<? extends Expression> columnsOf(Expression key, SqlNode place) {
+        Origin origin = input.frame().origin();
+        Cell cell = overReadings || input.source() instanceof Source.Rows ? origin.cellOf(key) : null;
+        if (overReadings && (cell == null || !cell.groupable())) {
+            throw new Refusal(
+                    place,
+                    "readings can be grouped only by window_end and the stream's key columns"
+                            + (origin instanceof Origin.Ingested ? "" : ", or the columns of a table or a task"));
+        }
+        return cell == null ? List.of(key) : cell.inputs();
     }
 
     /** Binds what follows the grouping: the select list, HAVING and ORDER BY. */
@@ -91,7 +104,7 @@ final class Grouping {
         }
         UnaryOperator<Expression> adapt = expression -> expression.rewrite(part ->
                 part instanceof Input column ? new Expression.Global(first + column.index(), part.type()) : part);
-        Relation row = new Relation(new Source.OneRow(), null, input.guard(), List.of(), List.of());
+        Relation row = new Relation(new Source.OneRow(input.frame()), null, input.guard(), List.of(), List.of());
         return new Result(row.where(adapt.apply(present)), adapt);
     }
 
@@ -163,6 +176,12 @@ final class Grouping {
             throw new Refusal(call.function() + " of " + type + " is not supported");
         }
         requireExactForReading(value);
+        if (overReadings && type.equals(ColumnType.DOUBLE) && call.kind().selects()) {
+            return Call.of(
+                    Operator.SORTABLE,
+                    type,
+                    aggregate(call, Call.of(Operator.SORTABLE, ColumnType.BIGINT, value), filter));
+        }
         if (call.descending()) {
             Expression mirrored = Terms.mirror(value);
             return Terms.mirror(register(call, mirrored, filter, mirrored.type()));
@@ -172,7 +191,9 @@ final class Grouping {
     }
 
     private void requireExactForReading(Expression value) {
-        if (overReadings && value.type().equals(ColumnType.DOUBLE)) {
+        boolean ofTask =
+                value.contains(part -> part instanceof Input && part.type().equals(ColumnType.DOUBLE));
+        if (overReadings && value.type().equals(ColumnType.DOUBLE) && !ofTask) {
             throw new Refusal("readings are aggregated as exact numbers; CAST the argument to DECIMAL");
         }
     }

@@ -19,46 +19,110 @@ import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
-/** A join on window_end with global aggregates is a broadcast: they become constants of the other side's rows. */
+/**
+ * One join of a FROM clause. Global aggregates over the other side's readings become constants of its rows, within one plan.
+ * Any other right side is looked up by its key: see {@link Lookup}.
+ */
 final class Joins {
-    private Joins() {}
+    private final SqlJoin join;
+    private final @Nullable SqlNode where;
+    private final Relations relations;
+    private final Consumed consumed;
+    private final boolean outer;
 
-    /** Joins two scopes. A join with no condition of its own may have it in the query's {@code where}. */
-    static Scope join(SqlJoin join, Scope left, Scope right, @Nullable SqlNode where, Consumed consumed) {
+    /** A join with no condition of its own may have it in the query's {@code where}. */
+    Joins(SqlJoin join, @Nullable SqlNode where, Relations relations, Consumed consumed) {
+        this.join = join;
+        this.where = join.getCondition() == null && !join.isNatural() ? where : null;
+        this.relations = relations;
+        this.consumed = consumed;
         List.of(join, join.isNaturalNode(), join.getJoinTypeNode(), join.getConditionTypeNode())
                 .forEach(consumed::node);
-        boolean outer = join.getJoinType() == JoinType.LEFT;
+        outer = join.getJoinType() == JoinType.LEFT;
         if (!outer && !List.of(JoinType.INNER, JoinType.COMMA, JoinType.CROSS).contains(join.getJoinType())) {
             throw new Refusal(join, "only JOIN and LEFT JOIN are supported");
         }
-        if (!right.relation().isGlobal() && (outer || !left.relation().isGlobal())) {
-            throw new Refusal(
-                    join,
-                    (outer ? "the right side of a LEFT JOIN" : "one side of a join")
-                            + " must be global aggregates, grouped by window_end alone");
-        }
-        Scope rows = right.relation().isGlobal() ? left : right;
-        Scope globals = right.relation().isGlobal() ? right : left;
-        Scope both = new Scope(rows.relation(), concat(left.tables(), right.tables()));
-        Expression condition =
-                Terms.andThen(globals.relation().guard(), condition(join, left, right, both, where, consumed));
-        if (!outer) {
-            return new Scope(rows.relation().where(condition), both.tables());
-        }
-        List<Scope.Table> optional = new ArrayList<>();
-        for (Scope.Table table : right.tables()) {
-            optional.add(new Scope.Table(
-                    table.alias(),
-                    table.fields().stream()
-                            .map(field -> new Field(field.name(), Expression.when(condition, field.value())))
-                            .toList()));
-        }
-        return new Scope(left.relation(), concat(left.tables(), optional));
     }
 
-    /** What the join asks for besides equal window ends, which it must ask for. */
-    private static @Nullable Expression condition(
-            SqlJoin join, Scope left, Scope right, Scope both, @Nullable SqlNode where, Consumed consumed) {
+    Scope onWindowEnd(Scope left, Scope right) {
+        Frame frame = left.relation().frame();
+        Frame other = right.relation().frame();
+        if (frame.slideSeconds() > 0
+                && other.slideSeconds() > 0
+                && !frame.over(other.origin()).equals(other)) {
+            throw new Refusal(
+                    join,
+                    "a join's sides share one "
+                            + (frame.slideSeconds() == other.slideSeconds()
+                                    ? "offset, here " + frame.offsetSeconds()
+                                    : "slide, here " + frame.slideSeconds())
+                            + " s");
+        }
+        boolean swapped = !outer
+                && left.relation().keys().isEmpty()
+                && isAggregated(left)
+                && !right.relation().isGlobal();
+        if (frame.equals(other) && (swapped ? left : right).relation().isGlobal()) {
+            return withGlobals(left, right, swapped);
+        }
+        if (!isAggregated(left) || !isAggregated(right)) {
+            throw new Refusal(join, "single readings can be joined only to a table; aggregate them first");
+        }
+        Lookup lookup = new Lookup(
+                relations.decided(swapped ? right : left), relations.decided(swapped ? left : right), outer, swapped);
+        return finish(lookup, true);
+    }
+
+    /** Joins a table as of a time, which the left side gives. */
+    Scope asOf(Scope left, Scope table, SqlNode period) {
+        Expression time = period instanceof SqlIdentifier name ? left.find(name) : null;
+        boolean fits = isAggregated(left)
+                ? Relations.WINDOW_END.equals(time) || Relations.WINDOW_TIME.equals(time)
+                : Windows.timeOf(left.relation().frame()).equals(time);
+        if (!fits) {
+            throw new Refusal(
+                    period,
+                    "a table is joined AS OF the time column of readings, or the window_end of aggregated rows");
+        }
+        if (!isAggregated(left) && left.readsGlobals()) {
+            throw new Refusal(join, "join the table before the global aggregates");
+        }
+        return finish(new Lookup(isAggregated(left) ? relations.decided(left) : left, table, outer, false), false);
+    }
+
+    private static boolean isAggregated(Scope side) {
+        return !(side.relation().source() instanceof Source.Readings);
+    }
+
+    private Scope withGlobals(Scope left, Scope right, boolean swapped) {
+        Relation rows = (swapped ? right : left).relation();
+        Expression condition = Terms.andThen((swapped ? left : right).relation().guard(), condition(left, right, true));
+        return outer
+                ? left.beside(right.over(rows, value -> Expression.when(condition, value)), rows)
+                : left.beside(right, rows.where(condition));
+    }
+
+    private Scope finish(Lookup lookup, boolean needsWindowEnd) {
+        Scope both = lookup.left().beside(lookup.right(), lookup.left().relation());
+        List<Expression> ofWhere = new ArrayList<>();
+        for (SqlNode part : conjuncts(where, consumed)) {
+            if (part.getKind() == SqlKind.EQUALS
+                    && ((SqlCall) part)
+                            .getOperandList().stream()
+                                    .allMatch(side -> side instanceof SqlIdentifier name && both.find(name) != null)) {
+                ofWhere.add(both.binder(consumed).condition(part));
+            }
+        }
+        try {
+            return lookup.on(condition(lookup.left(), lookup.right(), needsWindowEnd), ofWhere);
+        } catch (Refusal refusal) {
+            throw refusal.orAt(join);
+        }
+    }
+
+    /** What the join asks for besides equal window ends. */
+    private @Nullable Expression condition(Scope left, Scope right, boolean needsWindowEnd) {
+        Scope both = left.beside(right, left.relation());
         boolean onWindowEnd = false;
         Expression rest = null;
         if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
@@ -86,10 +150,9 @@ final class Joins {
                     rest = Expression.both(rest, both.binder(consumed).condition(part));
                 }
             }
-            onWindowEnd |= join.getCondition() == null
-                    && conjuncts(where, consumed).stream().anyMatch(part -> linksWindowEnds(part, left, right));
+            onWindowEnd |= conjuncts(where, consumed).stream().anyMatch(part -> linksWindowEnds(part, left, right));
         }
-        if (!onWindowEnd) {
+        if (needsWindowEnd && !onWindowEnd) {
             throw new Refusal(join, "a join must be on window_end");
         }
         return rest;

@@ -1,10 +1,10 @@
 package io.surety.sql.bind;
 
-import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Expression;
 import io.surety.sql.bind.Relation.Field;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -34,17 +34,18 @@ final class QueryBinder {
     private final ValidatedSql sql;
     private final Consumed consumed = new Consumed();
     private final Windows windows;
-    private final List<GlobalValue> globals = new ArrayList<>();
-    private final List<Field> shown = new ArrayList<>();
+    private final Relations relations;
+    private final Map<Frame, List<Field>> shownOver = new HashMap<>();
     private final Set<Field> seenGlobals = new HashSet<>();
     /** Rows that a subquery has put in an order, which is not kept. */
     private final Set<Source> ordered = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private Map<String, Relation> namedQueries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    QueryBinder(ValidatedSql sql, List<StreamDefinition> streams) {
+    QueryBinder(ValidatedSql sql, Catalog catalog) {
         this.sql = sql;
-        this.windows = new Windows(streams, consumed);
+        this.relations = new Relations(catalog);
+        this.windows = new Windows(relations, consumed);
     }
 
     BoundQuery bind() {
@@ -53,11 +54,11 @@ final class QueryBinder {
         if (result.source() instanceof Source.Readings) {
             throw new Refusal(sql.root(), "a task must aggregate its readings: GROUP BY window_end over HOP or TUMBLE");
         }
+        List<Field> shown = shownOver.computeIfAbsent(result.frame(), _ -> new ArrayList<>());
         if (shown.isEmpty()) {
             show(result, "");
         }
-        return new BoundQuery(
-                windows.stream(), windows.slideSeconds(), windows.offsetSeconds(), result, globals, shown);
+        return new BoundQuery(result, relations.globals, shown);
     }
 
     private Relation query(SqlNode node) {
@@ -65,8 +66,11 @@ final class QueryBinder {
             case SqlSelect select -> select(select);
             case SqlWith with -> with(with);
             case SqlIdentifier name -> {
+                if (sql.periodOf(name) != null) {
+                    throw new Refusal(name, "FOR SYSTEM_TIME is for a table on the right side of a join");
+                }
                 Relation named = namedQueries.get(name.names.getLast());
-                yield named == null ? windows.read(name) : named;
+                yield named == null ? read(name) : named;
             }
             case SqlCall call
             when call.getKind() == SqlKind.AS -> {
@@ -81,6 +85,16 @@ final class QueryBinder {
             }
             default -> throw new Refusal(node, node.getKind().name().replace('_', ' ') + " is not supported");
         };
+    }
+
+    private Relation read(SqlIdentifier name) {
+        Relation named = relations.named(name.names.getLast());
+        if (named.frame().origin() instanceof Origin.Table) {
+            throw new Refusal(
+                    name,
+                    "a table is read as the right side of a join: JOIN " + name + " FOR SYSTEM_TIME AS OF a time");
+        }
+        return named;
     }
 
     private Relation with(SqlWith with) {
@@ -108,13 +122,37 @@ final class QueryBinder {
     private Scope from(SqlNode node, @Nullable SqlNode where) {
         if (node instanceof SqlJoin join) {
             Scope left = from(join.getLeft(), where);
+            Joins joins = new Joins(join, where, relations, consumed);
+            Scope withTable = joinTable(joins, left, join.getRight());
+            if (withTable != null) {
+                return withTable;
+            }
             Scope right = from(join.getRight(), where);
             for (Scope side : List.of(left, right)) {
                 side.tables().forEach(table -> show(side.relation().withFields(table.fields()), table.alias()));
             }
-            return Joins.join(join, left, right, where, consumed);
+            return joins.onWindowEnd(left, right);
         }
         return Scope.of(SqlValidatorUtil.alias(node, 0), query(node));
+    }
+
+    /** Null unless the right side is a table with its FOR SYSTEM_TIME. */
+    private @Nullable Scope joinTable(Joins joins, Scope left, SqlNode right) {
+        List<SqlNode> parts =
+                right.getKind() == SqlKind.AS ? ((SqlCall) right).getOperandList() : List.of(right, right);
+        if (!(parts.getFirst() instanceof SqlIdentifier name) || namedQueries.containsKey(name.names.getLast())) {
+            return null;
+        }
+        Relation table = relations.named(name.names.getLast());
+        SqlNode period = sql.periodOf(name);
+        if (period == null || !(table.frame().origin() instanceof Origin.Table)) {
+            return null;
+        }
+        consumed.whole(right);
+        return joins.asOf(
+                left,
+                Scope.of(SqlValidatorUtil.alias(right, 0), renamed(table, parts.subList(2, parts.size()))),
+                period);
     }
 
     private Relation select(SqlSelect select) {
@@ -134,8 +172,7 @@ final class QueryBinder {
         boolean groups = select.getGroup() != null
                 || select.getHaving() != null
                 || select.getSelectList().stream().anyMatch(AggregateCall::occursIn);
-        Grouping grouping =
-                groups ? new Grouping(select, scope, windows.stream().schema(), consumed) : null;
+        Grouping grouping = groups ? new Grouping(select, scope, consumed) : null;
         ExpressionBinder binder = grouping == null ? scope.binder(consumed) : grouping.binder();
 
         List<Field> fields = new ArrayList<>();
@@ -145,7 +182,7 @@ final class QueryBinder {
         Expression having = condition(binder, select.getHaving());
         List<Source.SortKey> order = order(select, scope, binder);
         if (grouping != null) {
-            Grouping.Result grouped = grouping.finish(globals);
+            Grouping.Result grouped = grouping.finish(relations.globals);
             UnaryOperator<Expression> adapt = grouped.adapt();
             relation = grouped.relation().where(having == null ? null : adapt.apply(having));
             fields.replaceAll(field -> new Field(field.name(), adapt.apply(field.value())));
@@ -211,12 +248,13 @@ final class QueryBinder {
         for (Field field : relation.isGlobal() ? relation.fields() : List.<Field>of()) {
             Expression value = field.value();
             if (value.contains(Expression.Global.class::isInstance) && seenGlobals.add(field)) {
-                shown.add(new Field(unusedName(field.name(), alias), Expression.when(relation.guard(), value)));
+                List<Field> shown = shownOver.computeIfAbsent(relation.frame(), _ -> new ArrayList<>());
+                shown.add(new Field(unusedName(shown, field.name(), alias), Expression.when(relation.guard(), value)));
             }
         }
     }
 
-    private String unusedName(String name, String alias) {
+    private static String unusedName(List<Field> shown, String name, String alias) {
         Stream<String> qualified = Stream.of(alias + "." + name).filter(_ -> !alias.isEmpty());
         return Stream.concat(
                         Stream.concat(Stream.of(name), qualified),

@@ -3,6 +3,7 @@ package io.surety.sql.bind;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Operator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,13 @@ public record Relation(
         List<Field> keys,
         List<Field> fields) {
     /** A named column. */
-    public record Field(String name, Expression value) {}
+    public record Field(String name, Expression value) {
+        static List<Field> mapped(List<Field> fields, UnaryOperator<Expression> change) {
+            return fields.stream()
+                    .map(field -> new Field(field.name, change.apply(field.value)))
+                    .toList();
+        }
+    }
 
     public Relation {
         Terms.checkSize(filter);
@@ -29,6 +36,17 @@ public record Relation(
 
     Relation withFields(List<Field> replacement) {
         return new Relation(source, filter, guard, keys, replacement);
+    }
+
+    public Frame frame() {
+        return source.frame();
+    }
+
+    /** The same rows from another source, given what becomes of each expression. */
+    Relation over(Source other, UnaryOperator<Expression> change) {
+        return new Relation(other, null, null, Field.mapped(keys, change), Field.mapped(fields, change))
+                .where(guard == null ? null : change.apply(guard))
+                .where(filter == null ? null : change.apply(filter));
     }
 
     /** Keeps the rows that pass a further condition. */

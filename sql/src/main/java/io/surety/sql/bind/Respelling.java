@@ -1,6 +1,8 @@
 package io.surety.sql.bind;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -11,6 +13,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSnapshot;
 import org.apache.calcite.sql.fun.SqlBasicAggFunction;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.OperandTypes;
@@ -19,7 +22,7 @@ import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Respells two standard forms that Calcite's validator rejects, as equal ones that it takes. */
+/** Respells standard forms that Calcite's validator rejects, as equal ones that it takes. */
 final class Respelling extends SqlShuttle {
     /** PERCENTILE_DISC as a plain aggregate, which can have a FILTER: (value, fraction, descending). */
     static final SqlOperator PERCENTILE = SqlBasicAggFunction.create(
@@ -30,8 +33,15 @@ final class Respelling extends SqlShuttle {
 
     private static final String PERCENTILE_FORM = "write PERCENTILE_DISC(fraction) WITHIN GROUP (ORDER BY value)";
 
+    /** By the place of a table's name, the time of its FOR SYSTEM_TIME, in which the validator would know no column. */
+    final Map<SqlParserPos, SqlNode> periods = new HashMap<>();
+
     @Override
     public @Nullable SqlNode visit(SqlCall call) {
+        if (call instanceof SqlSnapshot snapshot && snapshot.getTableRef() instanceof SqlIdentifier table) {
+            periods.put(table.getParserPosition(), snapshot.getPeriod());
+            return table;
+        }
         if (call.getOperator().getName().equalsIgnoreCase(PERCENTILE.getName())) {
             throw new Refusal(call, PERCENTILE_FORM);
         }

@@ -3,6 +3,7 @@ package io.surety.sql.bind;
 import io.surety.query.plan.Expression;
 import io.surety.sql.bind.Relation.Field;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -27,6 +28,27 @@ record Scope(Relation relation, List<Table> tables) {
                 .map(Field::value)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Other rows under the same names, given what becomes of each column. */
+    Scope over(Relation rows, UnaryOperator<Expression> change) {
+        return new Scope(
+                rows,
+                tables.stream()
+                        .map(table -> new Table(table.alias, Field.mapped(table.fields, change)))
+                        .toList());
+    }
+
+    /** Some rows, under the names of this scope and then another. */
+    Scope beside(Scope right, Relation rows) {
+        return new Scope(
+                rows, Stream.concat(tables.stream(), right.tables.stream()).toList());
+    }
+
+    /** Whether a column or a condition uses a global aggregate, which belongs to the plan that it was bound in. */
+    boolean readsGlobals() {
+        return Stream.concat(Stream.of(relation.filter(), relation.guard()), fields().map(Field::value))
+                .anyMatch(value -> value != null && value.contains(Expression.Global.class::isInstance));
     }
 
     Stream<Field> fields() {

@@ -88,7 +88,7 @@ public final class Terms {
     }
 
     static Expression coalesce(Expression first, Expression second) {
-        if (first instanceof Expression.WindowEnd || first.equals(second)) {
+        if (first instanceof Expression.WindowEnd || first.equals(second) || second.isOrIsNull(first)) {
             return first;
         }
         ColumnType type = commonType(first, second);

@@ -1,10 +1,12 @@
 package io.surety.sql.bind;
 
-import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.Expression;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -61,7 +63,7 @@ final class ValidatedSql {
             .withCallRewrite(false)
             .withTypeCoercionEnabled(false);
     private static final SqlOperatorTable OPERATORS = SqlOperatorTables.chain(
-            SqlStdOperatorTable.instance(),
+            new StandardOperators(),
             SqlOperatorTables.of(Respelling.PERCENTILE),
             SqlOperatorTables.of(Stream.concat(AggregateCall.KINDS.stream(), Stream.of("MEDIAN"))
                     .filter(name -> SqlStdOperatorTable.instance().getOperatorList().stream()
@@ -72,14 +74,19 @@ final class ValidatedSql {
 
     private final SqlValidator validator;
     private final SqlNode root;
+    private final Respelling respelling = new Respelling();
 
-    ValidatedSql(String sql, List<StreamDefinition> streams) {
-        SqlNode parsed = Objects.requireNonNull(parse(sql).accept(new Respelling()));
+    ValidatedSql(String sql, Catalog catalog) {
+        SqlNode parsed = Objects.requireNonNull(parse(sql).accept(respelling));
         RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
-        for (StreamDefinition stream : streams) {
-            schema.add(stream.name(), new StreamTable(stream.schema().columns()));
-        }
+        List<String> streams =
+                catalog.streams().stream().map(StreamDefinition::name).toList();
+        Stream.concat(
+                        streams.stream(),
+                        catalog.taskNames().stream()
+                                .filter(task -> streams.stream().noneMatch(task::equalsIgnoreCase)))
+                .forEach(name -> schema.add(name, new StreamTable(() -> new Relations(catalog).named(name))));
         var connection = CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
         validator = SqlValidatorUtil.newValidator(
                 OPERATORS, new CalciteCatalogReader(schema, List.of(), types, connection), types, VALIDATOR);
@@ -88,6 +95,8 @@ final class ValidatedSql {
         } catch (CalciteContextException invalid) {
             Throwable cause = Objects.requireNonNullElse(invalid.getCause(), invalid);
             throw new Refusal(invalid.getPosLine(), invalid.getPosColumn(), firstLine(cause));
+        } catch (Refusal | SuretyException ofTaskThatIsRead) {
+            throw ofTaskThatIsRead;
         } catch (RuntimeException | AssertionError unexplained) {
             // Calcite's parser takes forms that its validator has no rule, and no message, for.
             throw new Refusal(parsed, "this form of query is not supported");
@@ -96,6 +105,12 @@ final class ValidatedSql {
 
     SqlNode root() {
         return root;
+    }
+
+    /** The time of a table's FOR SYSTEM_TIME, if it has one. */
+    @Nullable
+    SqlNode periodOf(SqlIdentifier table) {
+        return respelling.periods.get(table.getParserPosition());
     }
 
     /** An ORDER BY item, with the select list's names and numbers replaced by what they stand for. */
@@ -155,24 +170,27 @@ final class ValidatedSql {
         return String.valueOf(error.getMessage()).lines().findFirst().orElse("");
     }
 
+    /** A task is planned only once its name turns out to be read, and not to be some subquery's. */
     private static final class StreamTable extends AbstractTable {
-        private final List<Column> columns;
+        private final Supplier<Relation> relation;
 
-        StreamTable(List<Column> columns) {
-            this.columns = columns;
+        StreamTable(Supplier<Relation> relation) {
+            this.relation = relation;
         }
 
         @Override
         public RelDataType getRowType(RelDataTypeFactory types) {
             RelDataTypeFactory.Builder row = types.builder();
-            for (Column column : columns) {
-                ColumnType type = column.type();
+            for (Relation.Field column : relation.get().fields()) {
+                ColumnType type = column.value().type();
                 switch (type.kind()) {
                     case DECIMAL -> row.add(column.name(), SqlTypeName.DECIMAL, type.precision(), type.scale());
                     case TIMESTAMP -> row.add(column.name(), SqlTypeName.TIMESTAMP, 3);
                     default ->
                         row.add(column.name(), SqlTypeName.valueOf(type.kind().name()));
                 }
+                row.nullable(column.value() instanceof Expression.Call
+                        && column.value().readsInput());
             }
             return row.build();
         }

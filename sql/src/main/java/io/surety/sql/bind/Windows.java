@@ -1,62 +1,32 @@
 package io.surety.sql.bind;
 
 import io.surety.protocol.ColumnType;
-import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Expression;
-import io.surety.query.plan.Operator;
 import io.surety.sql.bind.Relation.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.jspecify.annotations.Nullable;
 
-/** The stream that one query reads, and its HOP and TUMBLE windows. */
+/** A query's HOP and TUMBLE windows. */
 final class Windows {
     private static final Duration LONGEST = Duration.ofDays(366);
 
-    private final List<StreamDefinition> streams;
+    private final Relations relations;
     private final Consumed consumed;
-    private @Nullable StreamDefinition stream;
-    private long slideSeconds;
-    private long offsetSeconds;
 
-    Windows(List<StreamDefinition> streams, Consumed consumed) {
+    Windows(Relations relations, Consumed consumed) {
         this.consumed = consumed;
-        this.streams = streams;
+        this.relations = relations;
     }
 
-    StreamDefinition stream() {
-        return Objects.requireNonNull(stream);
-    }
-
-    long slideSeconds() {
-        return slideSeconds;
-    }
-
-    long offsetSeconds() {
-        return offsetSeconds;
-    }
-
-    Relation read(SqlIdentifier name) {
-        StreamDefinition named = streams.stream()
-                .filter(candidate -> candidate.name().equalsIgnoreCase(name.names.getLast()))
-                .findFirst()
-                .orElseThrow(() -> new Refusal(name, "there is no stream called " + name));
-        if (stream != null && !stream.equals(named)) {
-            throw new Refusal(name, "a task reads one stream, and this one already reads " + stream.name());
-        }
-        stream = named;
-        List<Field> fields = new ArrayList<>();
-        named.schema()
-                .columns()
-                .forEach(column ->
-                        fields.add(new Field(column.name(), new Expression.Input(fields.size(), column.type()))));
-        return new Relation(new Source.Readings(0), null, null, List.of(), fields);
+    /** Whether a window puts a column of its own in place of one with this name. */
+    static boolean replaces(String column) {
+        return column.equalsIgnoreCase("window_start") || column.equalsIgnoreCase("window_end");
     }
 
     /** Refuses table functions other than plain HOP and TUMBLE. */
@@ -73,16 +43,20 @@ final class Windows {
         }
     }
 
-    Relation window(SqlCall call, Relation readings) {
-        if (!readings.source().equals(new Source.Readings(0))) {
-            throw new Refusal(call, "a window is taken over a stream's readings, not over other windows");
-        }
+    Relation window(SqlCall call, Relation input) {
         SqlCall descriptor = call.operand(1);
         consumed.whole(descriptor);
-        int timeColumn = stream().schema().timeColumn();
-        if (descriptor.operandCount() != 1
-                || !new Expression.Input(timeColumn, ColumnType.TIMESTAMP)
-                        .equals(Scope.of("", readings).find(descriptor.operand(0)))) {
+        SqlIdentifier timeName = descriptor.operandCount() == 1 ? descriptor.operand(0) : null;
+        boolean ofResults = !(input.source() instanceof Source.Readings)
+                && timeName != null
+                && Relations.WINDOW_TIME.equals(Scope.of("", input).find(timeName));
+        Relation readings = ofResults ? asReadings(input) : input;
+        if (!(readings.source() instanceof Source.Readings(Frame frame, long windowSeconds)) || windowSeconds != 0) {
+            throw new Refusal(
+                    call,
+                    "a window is taken over a stream's readings, or over a task's rows by DESCRIPTOR(window_time)");
+        }
+        if (timeName == null || !timeOf(frame).equals(Scope.of("", readings).find(timeName))) {
             throw new Refusal(descriptor, "the descriptor must name the stream's time column");
         }
         long slide = seconds(call.operand(2));
@@ -90,22 +64,30 @@ final class Windows {
         if (slide > size) {
             throw new Refusal(call.operand(2), "the slide is longer than the window; HOP takes the slide first");
         }
-        if (slideSeconds != 0 && slide != slideSeconds) {
-            throw new Refusal(call.operand(2), "a task's windows share one slide, here " + slideSeconds + " s");
-        }
         SqlNode last = call.getOperandList().getLast();
         long offset = call.operandCount() > sizeOperand(call) + 1 ? Math.floorMod(offset(last), slide) : 0;
-        if (slideSeconds != 0 && offset != offsetSeconds) {
-            throw new Refusal(last, "a task's windows share one offset, here " + offsetSeconds + " s");
-        }
-        slideSeconds = slide;
-        offsetSeconds = offset;
-        Expression end = new Expression.WindowEnd();
-        Expression length = Expression.Literal.of(size * 1000, ColumnType.BIGINT);
         List<Field> fields = new ArrayList<>(readings.fields());
-        fields.add(new Field("window_start", Expression.Call.of(Operator.SUBTRACT, end.type(), end, length)));
-        fields.add(new Field("window_end", end));
-        return new Relation(new Source.Readings(size), readings.filter(), readings.guard(), List.of(), fields);
+        fields.removeIf(field -> replaces(field.name()));
+        fields.add(new Field("window_start", Relations.plusMs(Relations.WINDOW_END, -size * 1000)));
+        fields.add(new Field("window_end", Relations.WINDOW_END));
+        Source windowed = new Source.Readings(new Frame(frame.origin(), slide, offset), size);
+        return new Relation(windowed, readings.filter(), readings.guard(), List.of(), fields);
+    }
+
+    static Expression timeOf(Frame frame) {
+        return new Expression.Input(frame.origin().timeColumn(), ColumnType.TIMESTAMP);
+    }
+
+    /** The rows of every result, each at its window's last millisecond. */
+    private Relation asReadings(Relation input) {
+        Scope decided = relations.decided(Scope.of("", input));
+        Relation rows = decided.relation().withFields(decided.fields().toList());
+        Expression time = timeOf(rows.frame());
+        Expression end = Relations.plusMs(time, 1);
+        Map<Expression, Expression> changes = Map.of(Relations.WINDOW_END, end, Relations.plusMs(end, -1), time);
+        return rows.over(
+                new Source.Readings(new Frame(rows.frame().origin(), 0, 0), 0),
+                value -> value.rewrite(part -> changes.getOrDefault(part, part)));
     }
 
     private static boolean isHop(SqlCall call) {

@@ -1,13 +1,14 @@
 package io.surety.sql.lower;
 
 import io.surety.protocol.ColumnType;
-import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Measure;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.sql.bind.Source;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns sources into stages. It computes only what is wanted, and stays at the partitions for as long as it can. */
 final class FlowBuilder {
-    private final StreamSchema schema;
+    private final List<Integer> keyColumns;
     private final UnaryOperator<Expression> renumberGlobal;
     private final Predicate<Expression> onlyAtReader;
     private final List<WindowAggregation> windows = new ArrayList<>();
@@ -27,8 +28,9 @@ final class FlowBuilder {
     private record Lowered(Flow flow, Wanted wanted) {}
 
     /** Both functions take the query's own numbering of globals, which stays in use until a stage is made. */
-    FlowBuilder(StreamSchema schema, UnaryOperator<Expression> renumberGlobal, Predicate<Expression> onlyAtReader) {
-        this.schema = schema;
+    FlowBuilder(
+            List<Integer> keyColumns, UnaryOperator<Expression> renumberGlobal, Predicate<Expression> onlyAtReader) {
+        this.keyColumns = keyColumns;
         this.renumberGlobal = renumberGlobal;
         this.onlyAtReader = onlyAtReader;
     }
@@ -57,6 +59,7 @@ final class FlowBuilder {
             when groups.input() instanceof Source.Readings readings -> window(readings, groups, wanted);
             case Source.Groups groups -> regroup(groups, wanted);
             case Source.First first -> top(first, wanted);
+            case Source.Rows rows -> rows(rows, wanted);
             case Source.Readings _, Source.OneRow _ -> throw new IllegalArgumentException(source + " has no stages");
         };
     }
@@ -101,6 +104,35 @@ final class FlowBuilder {
             flow.gather();
             flow.regroup(keys.size(), parts.merge());
         }
+        return new Lowered(flow, wanted.over(columns));
+    }
+
+    /** A key has one reading in a slide, so the sum of any other column's bits is that column. */
+    private Lowered rows(Source.Rows rows, Wanted wanted) {
+        List<Expression> read =
+                concat(rows.keys(), wanted.inputs()).stream().distinct().toList();
+        List<Expression> keys = read.stream()
+                .filter(column -> keyPosition(column) >= 0)
+                .sorted(Comparator.comparingInt(this::keyPosition))
+                .toList();
+        List<Expression> values =
+                read.stream().filter(column -> keyPosition(column) < 0).toList();
+        WindowAggregation aggregation = new WindowAggregation(
+                rows.frame().slideSeconds(),
+                null,
+                keys.stream().map(this::keyPosition).toList(),
+                List.of(),
+                values.stream()
+                        .map(column -> new Measure(new Input(((Input) column).index(), ColumnType.BIGINT), null))
+                        .map(bits -> new WindowAggregate(
+                                WindowAggregate.Kind.SUM, bits, BigDecimal.ZERO, null, ColumnType.BIGINT))
+                        .toList());
+        List<Expression> columns = concat(keys, values);
+        Flow flow = new Flow(
+                Wanted.place(windows, aggregation),
+                columns.stream().map(Expression::type).toList(),
+                keys.size());
+        flow.partitionedBy(isPartitionKey(keys.getFirst()) ? 0 : -1);
         return new Lowered(flow, wanted.over(columns));
     }
 
@@ -205,7 +237,7 @@ final class FlowBuilder {
 
     /** Negative for anything but a key column. */
     private int keyPosition(Expression overReadings) {
-        return overReadings instanceof Input column ? schema.keyColumns().indexOf(column.index()) : -1;
+        return overReadings instanceof Input column ? keyColumns.indexOf(column.index()) : -1;
     }
 
     private static List<Expression> concat(List<Expression> first, List<Expression> second) {

@@ -32,19 +32,24 @@ public final class Planner {
     private final List<Gather.Summary> summaries = new ArrayList<>();
     private final List<GlobalValue> summaryColumns = new ArrayList<>();
 
-    private Planner(BoundQuery query, int firstSummaryColumn) {
+    private Planner(BoundQuery query, List<Integer> keyColumns, int firstSummaryColumn) {
         this.query = query;
         this.firstSummaryColumn = firstSummaryColumn;
         this.flows = new FlowBuilder(
-                query.stream().schema(),
+                keyColumns,
                 this::renumber,
                 part -> part instanceof Expression.Global global
                         && !query.globals().get(global.index()).fromCounts());
     }
 
-    public static QueryPlan plan(BoundQuery query) {
+    /** @param keyColumns of the stream that it will read, among its origin's columns */
+    static QueryPlan plan(BoundQuery query, List<Integer> keyColumns) {
         // Summaries are numbered after the globals, and only a first pass tells how many of those are used.
-        return new Planner(query, new Planner(query, 0).plan().globals().size()).plan();
+        return new Planner(
+                        query,
+                        keyColumns,
+                        new Planner(query, keyColumns, 0).plan().globals().size())
+                .plan();
     }
 
     private QueryPlan plan() {
@@ -58,8 +63,8 @@ public final class Planner {
         Gather.Branch rows = branch(result.source(), new Wanted(result.filter(), values), result.guard());
         return new QueryPlan(
                 QueryPlan.VERSION,
-                query.slideSeconds(),
-                query.offsetSeconds(),
+                result.frame().slideSeconds(),
+                result.frame().offsetSeconds(),
                 IntStream.range(0, globals.size())
                         .mapToObj(index -> finish(index, shown))
                         .toList(),
@@ -84,7 +89,7 @@ public final class Planner {
             return part;
         }
         GlobalValue value = query.globals().get(global.index());
-        if (value.fromCounts() && value.groups().input() instanceof Source.Readings(long windowSeconds)) {
+        if (value.fromCounts() && value.groups().input() instanceof Source.Readings readings) {
             WindowAggregate aggregate = value.groups().aggregates().get(value.aggregate());
             Expression filter =
                     Terms.andThen(value.groups().filter(), aggregate.measure().filter());
@@ -94,7 +99,7 @@ public final class Planner {
                             ? GlobalAggregate.Kind.QUANTILE
                             : GlobalAggregate.Kind.valueOf(aggregate.kind().name()),
                     new Measure(aggregate.measure().value(), filter),
-                    windowSeconds,
+                    readings.windowSeconds(),
                     Partials.quantile(aggregate),
                     aggregate.type());
             return new Expression.Global(Wanted.place(globals, unnamed), part.type());

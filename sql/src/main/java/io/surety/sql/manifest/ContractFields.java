@@ -26,7 +26,8 @@ public final class ContractFields {
                 rankError,
                 contract.get("ceiling").durationMs(1, LONGEST),
                 fallback(contract.get("fallback"), rankError),
-                priority.isPresent() ? (int) priority.wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE) : 0);
+                priority.isPresent() ? (int) priority.wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE) : 0,
+                contract.get("fallback").get("inherit").flag());
     }
 
     public static void write(Contract contract, ObjectNode out) {
@@ -41,6 +42,9 @@ public final class ContractFields {
             out.putObject("fallback")
                     .put("rank_error", fallback.rankError())
                     .put("min_coverage", fallback.minCoverage());
+        }
+        if (contract.inherits()) {
+            out.withObjectProperty("fallback").put("inherit", true);
         }
         out.put("priority", contract.priority());
     }
@@ -83,9 +87,13 @@ public final class ContractFields {
         if (!fallback.isPresent()) {
             return null;
         }
-        Entry error = fallback.withFields("rank_error", "min_coverage").get("rank_error");
+        Entry error =
+                fallback.withFields("rank_error", "min_coverage", "inherit").get("rank_error");
         Entry coverage = fallback.get("min_coverage");
         if (!error.isPresent() && !coverage.isPresent()) {
+            if (fallback.get("inherit").isPresent()) {
+                return null;
+            }
             throw fallback.error("needs a rank_error, a min_coverage or both");
         }
         if (error.isPresent() && error.fraction() < declaredError) {

@@ -101,6 +101,11 @@ public record Entry(String path, String name, JsonNode node) {
         return node.asLong();
     }
 
+    /** False if it is absent. */
+    boolean flag() {
+        return isPresent() && require(node.isBoolean(), "true or false").node.asBoolean();
+    }
+
     double fraction() {
         boolean fits = node.isNumber() && node.asDouble() >= 0;
         return require(fits && node.asDouble() <= 1, "a number from 0 to 1")

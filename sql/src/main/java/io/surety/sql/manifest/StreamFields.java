@@ -36,7 +36,7 @@ public final class StreamFields {
 
     private StreamFields() {}
 
-    public static StreamDefinition read(Entry stream) {
+    public static StreamDefinition read(Entry stream, StreamSchema.Kind kind) {
         stream.withFields(
                 "columns",
                 "time",
@@ -54,7 +54,7 @@ public final class StreamFields {
                 "value_ranges",
                 "mqtt");
         String name = stream.checkedName();
-        StreamSchema schema = new StreamFields().schema(stream);
+        StreamSchema schema = new StreamFields().schema(stream, kind);
         return new StreamDefinition(
                 name,
                 schema,
@@ -108,7 +108,7 @@ public final class StreamFields {
         }
     }
 
-    private StreamSchema schema(Entry stream) {
+    private StreamSchema schema(Entry stream, StreamSchema.Kind kind) {
         readColumns(stream.get("columns"));
         int time = role(stream.get("time"), ColumnType.TIMESTAMP);
         List<Integer> key = stream.get("key").items().stream()
@@ -127,16 +127,25 @@ public final class StreamFields {
                 timeZone(stream.get("time_zone")),
                 stream.get("lateness").durationMs(0, LONGEST),
                 stream.get("ahead").durationMs(0, LONGEST, Duration.ofSeconds(10)),
-                stream.get("remember").durationMs(0, LONGEST, Duration.ofMinutes(10)));
+                stream.get("remember").durationMs(0, LONGEST, Duration.ofMinutes(10)),
+                kind);
+        checkValues(schema, stream.get("columns"));
+        return schema;
+    }
+
+    private static void checkValues(StreamSchema schema, Entry columns) {
+        if (schema.ofTable() && schema.valueColumns().isEmpty()) {
+            throw columns.error("a table needs a column besides its time and key");
+        }
         for (int index : schema.valueColumns()) {
-            Column column = columns.get(index);
-            if (column.type().equals(ColumnType.VARCHAR) || column.type().equals(ColumnType.TIMESTAMP)) {
-                throw stream.get("columns")
-                        .get(column.name())
-                        .error("a column that is not the time or a key must be BIGINT or DECIMAL(p,s)");
+            Column column = schema.columns().get(index);
+            if ((column.type().equals(ColumnType.VARCHAR) && !schema.ofTable())
+                    || column.type().equals(ColumnType.TIMESTAMP)) {
+                throw columns.get(column.name())
+                        .error("a column that is not the time or a key must be " + (schema.ofTable() ? "VARCHAR, " : "")
+                                + "BIGINT or DECIMAL(p,s)");
             }
         }
-        return schema;
     }
 
     private static @Nullable Outage outage(Entry outage, StreamSchema schema) {

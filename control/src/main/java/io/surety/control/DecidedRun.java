@@ -1,0 +1,31 @@
+package io.surety.control;
+
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.operators.Globals;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.SlideLog;
+import java.util.Objects;
+
+/** A decided result and, if its windows are empty, those like it that follow, up to the slide {@code last}. */
+public record DecidedRun(long first, long last, ResultHeader header, Globals globals) {
+    /** Throws {@link MissingSlidesException} if this node has yet to repair it, or no longer retains it */
+    public static DecidedRun from(ControlMachine machine, TaskEntry task, long first) {
+        SlideLog headers = machine.feed(FeedId.results(task.id())).log();
+        SlideLog globals = machine.feed(FeedId.globals(task.id())).log();
+        // A header stands at the last slide of its run.
+        long headerAt = headers.nextItem(first - 1);
+        if (headers.heldThrough(first - 1) < headerAt) {
+            throw new MissingSlidesException("the header of slide " + first + " is missing");
+        }
+        ResultHeader header = ResultHeader.decode(Objects.requireNonNull(headers.get(headerAt)));
+        byte[] encoded = globals.get(first);
+        return encoded != null
+                ? new DecidedRun(first, first, header, Globals.decode(encoded))
+                : new DecidedRun(
+                        first,
+                        Math.min(headerAt, Math.min(globals.nextItem(first) - 1, globals.heldThrough(first))),
+                        header,
+                        Globals.ofEmptyWindows(task.plan()));
+    }
+}

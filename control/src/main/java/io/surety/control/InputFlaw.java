@@ -1,0 +1,71 @@
+package io.surety.control;
+
+import io.surety.mesh.Codec;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How some result that a task has read fell short, and the task's last slide whose window holds that result. Each header
+ * lists those that still hold, so a new root need not look at a whole window's inputs again.
+ *
+ * @param task a user's, never an inner one
+ */
+public record InputFlaw(String task, Kind kind, long through) {
+    static final Codec<List<InputFlaw>> LIST = new Codec<InputFlaw>(
+                    (out, flaw) -> flaw.kind.write(out.putString(flaw.task)).putSigned(flaw.through),
+                    in -> new InputFlaw(in.getString(), Kind.read(in), in.getSigned()))
+            .list();
+
+    /** What was wrong with it. */
+    public sealed interface Kind {
+        private ByteWriter write(ByteWriter out) {
+            return switch (this) {
+                case Approximate _ -> out.putByte(0);
+                case Withheld(HashRange keys, double coverage) ->
+                    out.putByte(1)
+                            .putVarint(keys.from())
+                            .putVarint(keys.to())
+                            .putLong(Double.doubleToLongBits(coverage));
+                case Failed(String cause) -> out.putByte(2).putString(cause);
+                case Gap(long from, long to) -> out.putByte(3).putSigned(from).putSigned(to);
+            };
+        }
+
+        private static Kind read(ByteReader in) {
+            return switch (in.getCount(3)) {
+                case 0 -> new Approximate();
+                case 1 ->
+                    new Withheld(new HashRange(in.getVarint(), in.getVarint()), Double.longBitsToDouble(in.getLong()));
+                case 2 -> new Failed(in.getString());
+                default -> new Gap(in.getSigned(), in.getSigned());
+            };
+        }
+    }
+
+    /** It rests on a quantile that was not exact. No bound is known for what is made of it. */
+    public record Approximate() implements Kind {}
+
+    /**
+     * It lacked rows.
+     *
+     * @param keys whole partitions of the reading task, with every row that those might have gone into
+     */
+    public record Withheld(HashRange keys, double coverage) implements Kind {}
+
+    /** Its query failed. */
+    public record Failed(String cause) implements Kind {}
+
+    /** Its window overlaps the time that a restore gave up. */
+    public record Gap(long from, long to) implements Kind {}
+
+    public boolean degrades() {
+        return kind instanceof Approximate || kind instanceof Withheld;
+    }
+
+    public static <K extends Kind> Stream<K> ofKind(Class<K> wanted, List<InputFlaw> flaws) {
+        return flaws.stream().map(InputFlaw::kind).filter(wanted::isInstance).map(wanted::cast);
+    }
+}

@@ -1,0 +1,35 @@
+package io.surety.operators.graph;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.query.graph.OperatorSpec;
+import java.util.stream.IntStream;
+
+/** Passes on the columns of a task's rows that another task needs. */
+final class TaskRows extends SlideBySlide {
+    private final OperatorSpec.TaskRows spec;
+
+    TaskRows(OperatorSpec.TaskRows spec, Start start) {
+        super(start);
+        this.spec = spec;
+    }
+
+    @Override
+    public boolean advance(Inputs in, Output out) {
+        Delivery results = in.past(0, position());
+        if (results != null) {
+            long slide = firstSlideOf(results);
+            emit(out, slide, readingsOf(results, slide, spec.input()).map(this::pick));
+        }
+        return results != null;
+    }
+
+    private ReadingBatch pick(ReadingBatch rows) {
+        ReadingBatch picked = new ReadingBatch(spec.output(), rows.size());
+        picked.resize(rows.size());
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        for (int column = 0; column < spec.columns().size(); column++) {
+            picked.fillColumn(column, rows, spec.columns().get(column), all);
+        }
+        return picked;
+    }
+}

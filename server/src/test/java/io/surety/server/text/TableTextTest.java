@@ -1,0 +1,62 @@
+package io.surety.server.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nulls and missing times in a table's text. */
+class TableTextTest {
+    private static final StreamSchema HOMES = ManifestCompiler.compile(
+                    "tables: {homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR, fuse: BIGINT}, time: since, key: [home], lateness: 5s}}",
+                    new Manifest(List.of(), List.of()))
+            .streams()
+            .getFirst()
+            .schema();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CSV    | since,home,feeder,fuse/2,1,north,-9223372036854775808 | 2000 1 north -9223372036854775808
+            CSV    | since,home,feeder,fuse/2,1, ,                         | 2000 1 null null
+            CSV    | home,feeder,fuse/1,north,                             | 7 1 north null
+            CSV    | since,home,feeder,fuse/,1,north,3                     | column since: is empty
+            CSV    | since,home,feeder,fuse/2,,north,3                     | column home: is empty
+            NDJSON | {"since":2,"home":1,"feeder":null,"fuse":3,"x":1}     | 2000 1 null 3
+            NDJSON | {"home":1}                                            | 7 1 null null
+            NDJSON | {"since":2,"home":null,"feeder":"a"}                  | column home: is null
+            NDJSON | {"since":2,"home":1,"feder":"a","fuse":null}          | column feeder: is missing beside a field that names no column
+            """)
+    void onlyValuesMayBeNull(TextReader.Format format, String lines, String expected) throws IOException {
+        Text text = new Text(
+                format,
+                () -> new ByteArrayInputStream(lines.replace('/', '\n').getBytes(StandardCharsets.UTF_8)),
+                0,
+                TextOptions.DEFAULTS,
+                false);
+        TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
+        series.stampWith(7);
+        Chunk chunk = series.open(0, text.content().open()).read(9);
+        ReadingBatch rows = ReadingBatch.decode(HOMES, chunk.readings().encode());
+        String found = rows.size() == 0
+                ? chunk.invalid().getFirst().detail()
+                : IntStream.range(0, 4)
+                        .mapToObj(column -> rows.isNull(0, column)
+                                ? "null"
+                                : rows.valuesOf(0, IntStream.of(column))
+                                        .getFirst()
+                                        .toString())
+                        .collect(Collectors.joining(" "));
+        assertThat(found).startsWith(expected);
+    }
+}

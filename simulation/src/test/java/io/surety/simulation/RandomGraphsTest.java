@@ -1,0 +1,126 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.ResultQuery;
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Random joins and chains of tasks, against a brute force. Set surety.graphs to FIRST-LAST for other seeds. */
+class RandomGraphsTest {
+    private Grid grid;
+    private RandomGraph graph;
+
+    static LongStream seeds() {
+        String[] range = System.getProperty("surety.graphs", "1-4").split("-", -1);
+        return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[1]));
+    }
+
+    /** Long enough for the floors to pass the tables' first rows. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void liveThroughFaultsAndSplits(long seed) {
+        start(seed, "clock: wall, partitions: 2", 4);
+        grid.goLive();
+        Random random = new Random(seed);
+        int splitAt = random.nextInt(9);
+        int addAt = random.nextInt(9);
+        for (int round = 0; round < 10; round++) {
+            if (round == splitAt) {
+                grid.declare("clock: wall, partitions: " + (3 + random.nextInt(3)));
+            }
+            if (round == addAt) {
+                addTasks(2);
+            }
+            grid.run(3);
+            upset(random.nextInt(grid.cluster.size()), random.nextInt(4), random.nextInt(8));
+        }
+        grid.run(20);
+        check(grid.simulation.nowMs() / 1000 - 8);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void underManualClocksThatMoveApartAndThroughARestore(long seed) {
+        start(-seed, "clock: manual, ahead: 1m", 8);
+        long nowMs = 1_700_000_000_000L;
+        moveClocks(nowMs);
+        for (int round = 0; round < 4; round++) {
+            for (int second = 0; second < 12; second++) {
+                grid.sendAt(nowMs + second * 1_000L);
+            }
+            grid.run(3);
+            if (round == 2) {
+                grid.restore(0);
+            }
+            nowMs += round == 0 ? 200_000 : 13_000;
+            moveClocks(nowMs);
+        }
+        check(nowMs / 1000 - Grid.LATENESS_SECONDS);
+    }
+
+    private void start(long seed, String terms, int tasks) {
+        grid = new Grid(seed, 3 + Math.floorMod(seed, 3));
+        graph = new RandomGraph(grid, seed);
+        grid.declare(terms);
+        addTasks(tasks);
+    }
+
+    private void addTasks(int count) {
+        IntStream.range(0, count).forEach(_ -> grid.apply(graph.addTask()));
+    }
+
+    private void moveClocks(long nowMs) {
+        List<String> names = new ArrayList<>(List.of("readings", "meters", "homes", "feeders"));
+        Collections.shuffle(names, grid.simulation.random());
+        for (String name : names) {
+            grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(name, nowMs));
+            grid.run(2);
+        }
+    }
+
+    private void upset(int node, int kind, int seconds) {
+        SimulatedMachine machine = grid.cluster.machine(node);
+        switch (kind) {
+            case 0 -> machine.pause(seconds * 1_000L);
+            case 1 -> machine.kill();
+            default -> machine.powerLoss();
+        }
+        if (kind == 3) {
+            machine.disk().wipe();
+        }
+        grid.run(seconds);
+        if (!machine.isUp()) {
+            grid.cluster.restart(node);
+        }
+        grid.run(4);
+        grid.cluster.awaitServing();
+    }
+
+    private void check(long through) {
+        int rows = 0;
+        for (Map.Entry<String, RandomGraph.Query> task : graph.tasks.entrySet()) {
+            RandomGraph.Query query = task.getValue();
+            List<JsonNode> results = grid.results(task.getKey(), ResultQuery.FIRST, through);
+            assertThat(results).as(query.sql()).hasSizeGreaterThan(3);
+            for (JsonNode result : results) {
+                long windowEnd = result.get("window_end").asLong();
+                assertThat(Grid.rowsOf(result))
+                        .as("seed %d: %s at %d: %s", grid.simulation.seed(), task.getKey(), windowEnd, query.sql())
+                        .containsExactlyInAnyOrderElementsOf(query.at(windowEnd));
+                assertThat(result.at("/quality/level").asString()).isEqualTo("exact");
+                rows += result.get("rows").size();
+            }
+        }
+        assertThat(rows).isPositive();
+    }
+}

@@ -1,0 +1,12 @@
+package io.surety.sql.bind;
+
+/**
+ * What one plan is made over. Relations with one frame can be parts of the same plan.
+ *
+ * @param slideSeconds 0 for readings outside HOP and TUMBLE
+ */
+public record Frame(Origin origin, long slideSeconds, long offsetSeconds) {
+    Frame over(Origin other) {
+        return new Frame(other, slideSeconds, offsetSeconds);
+    }
+}

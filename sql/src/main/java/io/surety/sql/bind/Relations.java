@@ -1,0 +1,136 @@
+package io.surety.sql.bind;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.query.graph.FlatRows;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Operator;
+import io.surety.query.plan.QueryPlan;
+import io.surety.sql.bind.Relation.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Gives the relations of streams, tables and tasks, and makes inner tasks of what must be decided before it is used. */
+final class Relations {
+    static final Expression WINDOW_END = new Expression.WindowEnd();
+    static final Expression WINDOW_TIME = plusMs(WINDOW_END, -1);
+
+    /** Those of the whole query, whichever plan they belong to. */
+    final List<GlobalValue> globals = new ArrayList<>();
+
+    private final Catalog catalog;
+
+    Relations(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    static Expression plusMs(Expression time, long millis) {
+        return Expression.Call.of(
+                millis < 0 ? Operator.SUBTRACT : Operator.ADD,
+                time.type(),
+                time,
+                Expression.Literal.of(Math.abs(millis), ColumnType.BIGINT));
+    }
+
+    /** A stream comes before a task of its name. */
+    Relation named(String name) {
+        for (StreamDefinition stream : catalog.streams()) {
+            if (stream.name().equalsIgnoreCase(name)) {
+                return of(stream);
+            }
+        }
+        return of(catalog.task(
+                catalog.taskNames().contains(name)
+                        ? name
+                        : catalog.taskNames().stream()
+                                .filter(name::equalsIgnoreCase)
+                                .findFirst()
+                                .orElseThrow(() -> new Refusal("there is no stream, table or task called " + name))));
+    }
+
+    private static Relation of(StreamDefinition stream) {
+        Origin origin = stream.schema().ofTable() ? new Origin.Table(stream) : new Origin.Ingested(stream);
+        List<Field> fields = fieldsOf(stream.schema().columns(), origin.cells());
+        List<Field> keys = stream.schema().ofTable()
+                ? stream.schema().keyColumns().stream().map(fields::get).toList()
+                : List.of();
+        return new Relation(new Source.Readings(new Frame(origin, 0, 0), 0), null, null, keys, fields);
+    }
+
+    private static Relation of(TaskDefinition task) {
+        QueryPlan plan = task.plan();
+        Origin origin = new Origin.Task(task);
+        List<Cell> cells = origin.cells();
+        List<Cell> keys = cells.subList(0, plan.gather().keys().size());
+        List<Field> fields = fieldsOf(plan.columns(), cells.subList(keys.size(), cells.size()));
+        for (Field added : List.of(new Field("window_end", WINDOW_END), new Field("window_time", WINDOW_TIME))) {
+            fields.removeIf(field -> field.name().equalsIgnoreCase(added.name()));
+            fields.add(added);
+        }
+        Source rows = new Source.Rows(
+                new Frame(origin, plan.slideSeconds(), plan.offsetSeconds()),
+                keys.isEmpty()
+                        ? List.of(new Input(FlatRows.PRESENT, ColumnType.BOOLEAN))
+                        : keys.stream()
+                                .<Expression>flatMap(key -> key.inputs().stream())
+                                .toList());
+        return new Relation(rows, null, null, fieldsOf(plan.gather().keys(), keys), fields);
+    }
+
+    private static List<Field> fieldsOf(List<Column> columns, List<Cell> cells) {
+        List<Field> fields = new ArrayList<>();
+        columns.forEach(column ->
+                fields.add(new Field(column.name(), cells.get(fields.size()).expression())));
+        return fields;
+    }
+
+    /**
+     * Aggregated rows as some task's results. An inner task gives only their keys and aggregates. What is computed from
+     * those is left to the reader, so that it can fail only where it is used.
+     */
+    Scope decided(Scope scope) {
+        Relation rows = scope.relation();
+        if (rows.source() instanceof Source.Rows && !scope.readsGlobals()) {
+            return scope;
+        }
+        List<Expression> given =
+                new ArrayList<>(rows.keys().stream().map(Field::value).toList());
+        List<Field> columns = new ArrayList<>();
+        for (Field field : scope.fields().toList()) {
+            var _ = replace(field.value(), given, leaf -> {
+                if (!given.contains(leaf)) {
+                    given.add(leaf);
+                    columns.add(new Field(field.name() + "_" + columns.size(), leaf));
+                }
+                return leaf;
+            });
+        }
+        Relation results = of(catalog.innerTask(new BoundQuery(rows.withFields(columns), globals, List.of())));
+        List<Field> read = Stream.concat(results.keys().stream(), results.fields().stream())
+                .toList();
+        return scope.over(
+                results,
+                value -> replace(
+                        value, given, leaf -> read.get(given.indexOf(leaf)).value()));
+    }
+
+    /** Replaces the largest parts that are keys, columns or globals. */
+    private static Expression replace(Expression value, List<Expression> keys, UnaryOperator<Expression> leaf) {
+        if (keys.contains(value) || value instanceof Input || value instanceof Expression.Global) {
+            return leaf.apply(value);
+        }
+        return value instanceof Expression.Call call
+                ? new Expression.Call(
+                        call.operator(),
+                        call.operands().stream()
+                                .map(part -> replace(part, keys, leaf))
+                                .toList(),
+                        call.type())
+                : value;
+    }
+}

@@ -1,0 +1,53 @@
+package io.surety.sql.lower;
+
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.QueryPlan;
+import io.surety.sql.bind.BoundQuery;
+import io.surety.sql.bind.Origin;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * A query's plan, and the vertices that its readings come through.
+ *
+ * @param stream the one that the plan reads
+ */
+public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
+    public static PlannedQuery of(BoundQuery query) {
+        Origin origin = query.result().frame().origin();
+        if (origin instanceof Origin.Ingested(StreamDefinition stream)) {
+            return new PlannedQuery(
+                    stream.name(), Planner.plan(query, stream.schema().keyColumns()), Upstream.NONE);
+        }
+        List<Integer> keys = DerivedKey.of(query);
+        QueryPlan plan = Planner.plan(query, keys);
+
+        // The derived stream has only what the plan reads, and its first key.
+        Set<Integer> read = new TreeSet<>(List.of(keys.getFirst()));
+        var _ = plan.renumbered(column -> noted(read, column), position -> noted(read, keys.get(position)));
+        List<Integer> keptKeys = keys.stream().filter(read::contains).toList();
+        List<Integer> columns = Stream.of(List.of(origin.timeColumn()), keptKeys, read)
+                .flatMap(Collection::stream)
+                .distinct()
+                .toList();
+        Vertices vertices = new Vertices();
+        String stream = vertices.derive(
+                origin,
+                columns,
+                keptKeys.size(),
+                plan.rowsCanBeShared() && plan.globals().isEmpty());
+        return new PlannedQuery(
+                stream,
+                plan.renumbered(columns::indexOf, position -> keptKeys.indexOf(keys.get(position))),
+                vertices.upstream());
+    }
+
+    private static int noted(Set<Integer> read, int column) {
+        read.add(column);
+        return column;
+    }
+}
