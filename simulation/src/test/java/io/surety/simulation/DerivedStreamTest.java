@@ -192,7 +192,19 @@ class DerivedStreamTest {
     }
 
     @Test
-    void aCycleIsRefused() {
+void aQuantileByALaterKeyColumnIsFoundAtThePartitionsOfAShuffle() {
+homes.loads = (home, plug) -> 1_000 * plug + home;
+homes.apply("", Homes.task("medians", "SELECT plug, MEDIAN(load) AS m FROM HOP GROUP BY window_end, plug", ""));
+homes.keepSending();
+homes.run(20);
+
+TaskDefinition task = homes.simulation.await(homes.cluster.gateway(0).manifest()).tasks().getFirst();
+assertThat(task.plan().gathersAcrossPartitions()).isFalse();
+assertThat(homes.results("medians", homes.now() - 15, homes.now() - 5)).allSatisfy(result ->
+assertThat(result.get("rows")).map(JsonNode::toString).containsExactlyInAnyOrder("[0,29]", "[1,1029]"));
+}
+
+@Test void aCycleIsRefused() {
         homes.apply("", Homes.task("plain", QUERY, ""));
         assertThatThrownBy(() -> apply(shuffled("ring", "$by_home"))).hasMessageContaining("cannot read itself");
         assertThat(homes.cluster.status(0).streams()).hasSize(1);

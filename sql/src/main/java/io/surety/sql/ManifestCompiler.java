@@ -66,11 +66,12 @@ public final class ManifestCompiler {
         return new ManifestCompiler(current, Entry.parse(text).withFields("streams", "tables", "tasks")).compile();
     }
 
-    /** A {@link Replanner}. */
+    /** A {@link Replanner}. A stored task stays on its stream, so this shuffles nothing. */
     public static Replanner.Replanned replan(String sql, StreamDefinition stream) {
         try {
+            Names names = new ManifestCompiler(new Manifest(List.of(stream), List.of()), Entry.parse("{}")).new Names();
             return new Replanner.Replanned(
-                    plan(sql, new Manifest(List.of(stream), List.of())).plan(), false);
+                    PlannedQuery.inPlace(BoundQuery.of(sql, names), stream).plan(), false);
         } catch (Refusal refusal) {
             return new Replanner.Replanned(null, refusal.isOfUnknownColumn());
         }

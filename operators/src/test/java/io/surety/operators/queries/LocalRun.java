@@ -5,6 +5,7 @@ import io.surety.operators.GlobalsBuilder;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowTotal;
+import io.surety.operators.graph.BlockReadings;
 import io.surety.operators.keyed.IndexDisk;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.NetChanges;
@@ -14,8 +15,10 @@ import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.Quantile;
 import io.surety.query.plan.QueryPlan;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Runs a plan over the slides (origin, last] through the real blocks, counts and keyed operators, with no cluster. */
 final class LocalRun {
@@ -39,10 +43,15 @@ final class LocalRun {
     private final List<List<Span.Item>> changes = new ArrayList<>();
 
     LocalRun(QueryPlan plan, List<Reading> readings, int partitionCount, long origin, long last) {
+        this(plan, Upstream.NONE, readings, partitionCount, origin, last);
+    }
+
+    LocalRun(QueryPlan plan, Upstream shuffle, List<Reading> readings, int partitionCount, long origin, long last) {
         this.plan = plan;
         this.origin = origin;
         this.last = last;
-        store(readings, partitionCount);
+        store(batchOf(readings), "blocks-", partitionCount);
+        shuffle.vertices().forEach(vertex -> store(takeAll(vertex.output()), "shuffled-", partitionCount));
         List<RangeWindow> windows = new ArrayList<>();
         for (GlobalAggregate global : plan.globals()) {
             windows.add(new RangeWindow(ring(global, windows.size()), origin, global.windowSeconds(), true));
@@ -107,7 +116,7 @@ final class LocalRun {
         }
     }
 
-    private void store(List<Reading> readings, int partitionCount) {
+    private static ReadingBatch batchOf(List<Reading> readings) {
         ReadingBatch all = new ReadingBatch(Reading.SCHEMA, readings.size());
         for (Reading reading : readings) {
             int row = all.addRow();
@@ -118,15 +127,31 @@ final class LocalRun {
             all.longs(4)[row] = reading.load();
             all.longs(5)[row] = reading.level();
         }
+        return all;
+    }
+
+    private ReadingBatch takeAll(StreamSchema schema) {
+        ReadingBatch all = new ReadingBatch(schema, 0);
+        for (BlockStore blocks : partitions) {
+            for (long slide = blocks.nextBlock(origin); slide <= last; slide = blocks.nextBlock(slide)) {
+                BlockReadings.of(blocks, slide, schema)
+                        .forEach(batch -> IntStream.range(0, batch.size()).forEach(row -> all.addRow(batch, row)));
+            }
+        }
+        partitions.clear();
+        return all;
+    }
+
+    private void store(ReadingBatch all, String name, int partitionCount) {
         for (int partition = 0; partition < partitionCount; partition++) {
-            ReadingBatch own = new ReadingBatch(Reading.SCHEMA, readings.size());
+            ReadingBatch own = new ReadingBatch(all.schema(), all.size());
             for (int row = 0; row < all.size(); row++) {
                 if (all.partitionOf(row, partitionCount) == partition) {
                     own.addRow(all, row);
                 }
             }
-            SlideLog log = SlideLog.open(machine.disk(), "blocks-" + partition, machine.loop());
-            BlockStore blocks = new BlockStore(Reading.SCHEMA, () -> log, origin, partition);
+            SlideLog log = SlideLog.open(machine.disk(), name + partition, machine.loop());
+            BlockStore blocks = new BlockStore(all.schema(), () -> log, origin, partition);
             blocks.addAll(own);
             blocks.closeThrough(last);
             partitions.add(blocks);
@@ -138,7 +163,7 @@ final class LocalRun {
         for (BlockStore blocks : partitions) {
             for (long slide = blocks.nextBlock(origin); slide <= last; slide = blocks.nextBlock(slide)) {
                 byte[] counts = SlideCounts.of(
-                        global.measure(), Reading.SCHEMA, blocks.read(slide), blocks.keys(), blocks.buffers());
+                        global.measure(), blocks.schema(), blocks.read(slide), blocks.keys(), blocks.buffers());
                 if (counts != null) {
                     parts.computeIfAbsent(slide, _ -> new ArrayList<>()).add(counts);
                 }

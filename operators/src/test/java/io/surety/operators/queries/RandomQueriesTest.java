@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -52,6 +54,11 @@ class RandomQueriesTest {
                             new LocalRun(Reading.plan(query.surety()), readings, random.nextInt(1, 5), ORIGIN, LAST);
                     checkWholeResults(query, run, expected);
                     checkChanges(query, run, expected, random);
+                    TaskDefinition task = Reading.task(query.surety());
+                    if (!task.upstream().equals(Upstream.NONE)) {
+                        checkWholeResults(
+                                query, new LocalRun(task.plan(), task.upstream(), readings, 3, ORIGIN, LAST), expected);
+                    }
                 } catch (RuntimeException | AssertionError | SQLException failure) {
                     throw new AssertionError("seed " + seed + ": " + failure + "\n" + query.surety(), failure);
                 }

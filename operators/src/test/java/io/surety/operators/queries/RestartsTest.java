@@ -8,6 +8,7 @@ import io.surety.operators.graph.CountsMerge;
 import io.surety.operators.graph.Delivery;
 import io.surety.operators.graph.KeyedRows;
 import io.surety.operators.graph.RestartHarness;
+import io.surety.operators.keyed.IndexDisk;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.query.graph.History;
@@ -50,7 +51,8 @@ class RestartsTest {
             globals.add(new Delivery.Piece(end, 0, values.build(0, 0).encode()));
         }
 
-        List<Span.Item> changes = new RestartHarness(start -> new KeyedRows(plan, FIRST, _ -> {}, start), FIRST, LAST)
+        List<Span.Item> changes = new RestartHarness(
+                        start -> new KeyedRows(plan, new IndexDisk().indexes(), FIRST, _ -> {}, start), FIRST, LAST)
                 .local(KeyedRows.historyOf(plan), blocks)
                 .edge(History.bases(slide), globals)
                 .check();

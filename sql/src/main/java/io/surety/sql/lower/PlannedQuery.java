@@ -3,6 +3,7 @@ package io.surety.sql.lower;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregation;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Origin;
 import java.util.Collection;
@@ -19,11 +20,44 @@ import java.util.stream.Stream;
 public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
     public static PlannedQuery of(BoundQuery query) {
         Origin origin = query.result().frame().origin();
-        if (origin instanceof Origin.Ingested(StreamDefinition stream)) {
-            return new PlannedQuery(
-                    stream.name(), Planner.plan(query, stream.schema().keyColumns()), Upstream.NONE);
+        if (!(origin instanceof Origin.Ingested(StreamDefinition stream))) {
+            return derived(query, DerivedKey.of(query));
         }
-        List<Integer> keys = DerivedKey.of(query);
+        PlannedQuery inPlace = inPlace(query, stream);
+        List<Integer> keys = stream.schema().keyColumns();
+        return sendingValues(inPlace.plan)
+                .flatMap(window -> window.keyPositions().stream())
+                .distinct()
+                .map(lead -> derived(
+                        query,
+                        Stream.concat(Stream.of(keys.get(lead)), keys.stream())
+                                .distinct()
+                                .toList()))
+                .filter(shuffled -> sendingValues(shuffled.plan).count()
+                        < sendingValues(inPlace.plan).count())
+                .findFirst()
+                .orElse(inPlace);
+    }
+
+    /** At a stream's own partitions, with no shuffle. */
+    public static PlannedQuery inPlace(BoundQuery query, StreamDefinition stream) {
+        return new PlannedQuery(
+                stream.name(), Planner.plan(query, stream.schema().keyColumns()), Upstream.NONE);
+    }
+
+    /**
+     * The aggregations whose whole window the control nodes would hold, since their groups span partitions and cannot be
+     * merged from a row each. Those that can are far cheaper merged than shuffled: see journal/derived-streams.md.
+     */
+    private static Stream<WindowAggregation> sendingValues(QueryPlan plan) {
+        return Stream.ofNullable(plan.keyed())
+                .flatMap(keyed -> keyed.windows().stream())
+                .filter(window -> !window.valueGroups().isEmpty()
+                        && !window.keyPositions().contains(0));
+    }
+
+    private static PlannedQuery derived(BoundQuery query, List<Integer> keys) {
+        Origin origin = query.result().frame().origin();
         QueryPlan plan = Planner.plan(query, keys);
 
         // The derived stream has only what the plan reads, and its first key.
@@ -34,7 +68,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .flatMap(Collection::stream)
                 .distinct()
                 .toList();
-        Vertices vertices = new Vertices();
+        Vertices vertices = new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds());
         String stream = vertices.derive(
                 origin,
                 columns,

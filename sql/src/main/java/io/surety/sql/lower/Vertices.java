@@ -31,6 +31,13 @@ final class Vertices {
     private final Set<StreamDefinition> streams = new LinkedHashSet<>();
     private final Set<TaskDefinition> tasks = new LinkedHashSet<>();
 
+    private final long windowSeconds;
+
+    /** @param windowSeconds of the plan that will read them */
+    Vertices(long windowSeconds) {
+        this.windowSeconds = windowSeconds;
+    }
+
     /** A column that spreads readings well, where nothing asks for another. */
     static int spreadColumnOf(Origin origin) {
         return switch (origin) {
@@ -72,8 +79,15 @@ final class Vertices {
         return switch (origin) {
             case Origin.Task(TaskDefinition task) -> rowsOf(task, columns, output, keptKey);
             case Origin.Joined joined -> join(joined, columns, output, keptKey);
-            case Origin.Ingested _, Origin.Table _ ->
-                throw new IllegalArgumentException("a join reads " + origin + " itself");
+            // Shared with a shorter window, it would lack history that the stream itself may have.
+            case Origin.Ingested(StreamDefinition stream) ->
+                add(
+                        "rekey_" + windowSeconds + "s",
+                        new OperatorSpec.Rekey(output),
+                        stream.name(),
+                        output,
+                        Edge.local(stream.name()));
+            case Origin.Table _ -> throw new IllegalArgumentException("a join reads " + origin + " itself");
         };
     }
 

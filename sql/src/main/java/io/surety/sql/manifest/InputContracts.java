@@ -29,7 +29,7 @@ public final class InputContracts {
                         .error("can never be met: " + Durations.format(ceilingMs)
                                 + " is no longer than the lateness of " + source + " ("
                                 + Durations.format(stream.schema().latenessMs())
-                                + "), and a task that joins or reads another waits for its slides to close");
+                                + "), and a task that joins, shuffles or reads another waits for its slides to close");
             }
         }
         all.tasks().stream()
