@@ -52,7 +52,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
     private static Stream<WindowAggregation> sendingValues(QueryPlan plan) {
         return Stream.ofNullable(plan.keyed())
                 .flatMap(keyed -> keyed.windows().stream())
-                .filter(window -> false
+                .filter(window -> true
                         && !window.keyPositions().contains(0));
     }
 
