@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import java.util.SplittableRandom;
 import static io.surety.protocol.ColumnType.BIGINT;
 
 import io.surety.operators.Globals;
@@ -46,10 +47,13 @@ public final class KeyedBenchmark {
 
     private final BlockStore blocks;
     private final long[] medians = new long[LAST + 1];
+    private final long[] dayMedians = new long[LAST + 1];
+    private final long[] minuteMedians = new long[LAST + 1];
     private final long[] heldMedians = new long[LAST + 1];
     private final long[] readingsThrough = new long[LAST + 1];
-    private final long[] histogram = new long[Trace.MAX_LOAD + 1];
+    private final Median hour = new Median(WINDOW);
     private long longestCallNs;
+    private int rowsDigest;
 
     private KeyedBenchmark(SlideLog log) {
         blocks = new BlockStore(PlugStream.SCHEMA, () -> log, 0, 1);
@@ -73,9 +77,13 @@ public final class KeyedBenchmark {
         QueryPlan outliers = outliersOf(manifest);
         // Written so, the comparison cannot be planned as a threshold, and every plug's median is kept.
         QueryPlan kept = outliersOf(manifest.replace("plug_median > fleet_median", "plug_median - fleet_median > 0"));
+        QueryPlan ofMinute = taskOf(manifest.replace("'24' HOUR", "'1' MINUTE"), "outliers_24h");
         return switch (name) {
             case "decode" -> timeDecoding();
             case "median" -> time(outliers, slide -> medians[slide]);
+            case "both" -> time(outliers, slide -> medians[slide], slide -> dayMedians[slide]);
+            case "short" -> time(ofMinute, slide -> minuteMedians[slide]);
+            case "leap" -> time(ofMinute, slide -> valueAt(0.5 + new SplittableRandom(slide / 7).nextDouble(0.5)));
             case "held" -> time(outliers, slide -> heldMedians[slide]);
             case "kept" -> time(kept, slide -> medians[slide]);
             case "kept-held" -> time(kept, slide -> heldMedians[slide]);
@@ -84,8 +92,8 @@ public final class KeyedBenchmark {
             case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
             case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7));
             case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2);
-            case "plug-rows" ->
-                time(taskOf(manifest + read("plug-medians").replace("tasks:", ""), "plug_medians"), _ -> 0);
+            case "plug_medians", "typical_plug", "top_homes", "silent_plugs" ->
+                time(taskOf(manifest + (read("plug-medians") + read("home-reports")).replace("tasks:", ""), name), _ -> 0);
             case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
             case String select when select.contains("(") -> time(planOf(manifest, select), _ -> 0);
             default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
@@ -131,45 +139,66 @@ public final class KeyedBenchmark {
 
     private void fill(Trace trace) {
         ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, trace.plugCount());
-        int median = 0;
-        long below = 0;
+        Median day = new Median(LAST);
+        Median minute = new Median(60);
         for (int slide = 1; slide <= LAST; slide++) {
             batch.truncate(0);
             trace.addReadings(slide - 1, 0, trace.plugCount(), batch);
             blocks.addAll(batch);
             readingsThrough[slide] = readingsThrough[slide - 1] + blocks.rowsIn(slide);
             blocks.closeThrough(slide);
-            below += count(slide, 1, median) + (slide > WINDOW ? count(slide - WINDOW, -1, median) : 0);
-            long rank = Math.ceilDiv(readingsThrough[slide] - readingsThrough[Math.max(0, slide - WINDOW)], 2);
+            dayMedians[slide] = day.at(slide);
+            minuteMedians[slide] = minute.at(slide);
+            int median = hour.at(slide);
+            medians[slide] = median;
+            int held = (int) heldMedians[slide - 1];
+            long between = Arrays.stream(hour.histogram, Math.min(held, median), Math.max(held, median) + 1)
+                    .sum();
+            heldMedians[slide] = between <= HELD_ERROR * hour.total ? held : median;
+        }
+        Arrays.parallelPrefix(hour.histogram, Long::sum);
+    }
+
+    /** The median of a window that slides. */
+    private final class Median {
+        final long[] histogram = new long[Trace.MAX_LOAD + 1];
+        final int seconds;
+        long total;
+        long below;
+        int median;
+
+        Median(int seconds) {
+            this.seconds = seconds;
+        }
+
+        int at(int slide) {
+            count(slide, 1);
+            if (slide > seconds) {
+                count(slide - seconds, -1);
+            }
+            long rank = Math.ceilDiv(total, 2);
             while (below >= rank) {
                 below -= histogram[--median];
             }
             while (below + histogram[median] < rank) {
                 below += histogram[median++];
             }
-            medians[slide] = median;
-            int held = (int) heldMedians[slide - 1];
-            long between = Arrays.stream(histogram, Math.min(held, median), Math.max(held, median) + 1)
-                    .sum();
-            heldMedians[slide] = between <= HELD_ERROR * 2 * rank ? held : median;
+            return median;
         }
-        Arrays.parallelPrefix(histogram, Long::sum);
-    }
 
-    /** Counts a block in or out, and returns the change in the readings below {@code median}. */
-    private long count(int slide, int delta, int median) {
-        Block block = blocks.read(slide);
-        long[] loads = block.column(PlugStream.LOAD);
-        long below = 0;
-        for (int i = 0; i < block.size(); i++) {
-            histogram[(int) loads[i]] += delta;
-            below += loads[i] < median ? delta : 0;
+        private void count(int slide, int delta) {
+            Block block = blocks.read(slide);
+            long[] loads = block.column(PlugStream.LOAD);
+            total += (long) delta * block.size();
+            for (int i = 0; i < block.size(); i++) {
+                histogram[(int) loads[i]] += delta;
+                below += loads[i] < median ? delta : 0;
+            }
         }
-        return below;
     }
 
     private long valueAt(double fraction) {
-        int found = Arrays.binarySearch(histogram, (long) (fraction * histogram[Trace.MAX_LOAD]));
+        int found = Arrays.binarySearch(hour.histogram, (long) (fraction * hour.histogram[Trace.MAX_LOAD]));
         return found >= 0 ? found : -found - 1;
     }
 
@@ -186,32 +215,37 @@ public final class KeyedBenchmark {
         return "%.2f ns".formatted((double) ns / readingsThrough[WINDOW]);
     }
 
-    private String time(QueryPlan plan, IntToLongFunction threshold) {
+    /** Runs a task for each threshold. */
+    private String time(QueryPlan plan, IntToLongFunction... thresholds) {
         long heapBefore = usedHeap();
-        KeyedOperators operators = new KeyedOperators(plan, blocks, 0, 1, WINDOW, globals(threshold, WINDOW));
-        long loadNs = repeat(operators::prepare);
+        List<KeyedOperators> tasks = start(plan, WINDOW, thresholds);
+        long loadNs = prepare(tasks);
         longestCallNs = 0;
+        rowsDigest = 0;
         long prepareNs = 0;
-        byte[] checkpoint = {};
+        List<byte[]> checkpoints = List.of();
         long[] advanceNs = new long[TIMED_SLIDES];
         for (int slide = WINDOW + 1; slide <= LAST; slide++) {
-            Span span = new Span(
-                    slide - 1,
-                    slide,
-                    List.of(new Span.Item(slide, globals(threshold, slide).encode())));
-            advanceNs[slide - WINDOW - 1] = repeat(() -> operators.advance(span).through() < span.through());
-            if (slide == LAST - CHECKPOINT_AGE) {
-                checkpoint = operators.checkpoint();
+            for (int task = 0; task < tasks.size(); task++) {
+                KeyedOperators operators = tasks.get(task);
+                byte[] globals = globals(thresholds[task], slide).encode();
+                Span span = new Span(slide - 1, slide, List.of(new Span.Item(slide, globals)));
+                advanceNs[slide - WINDOW - 1] += repeat(() -> digest(operators.advance(span)) < span.through());
             }
-            prepareNs += repeat(operators::prepare);
+            if (slide == LAST - CHECKPOINT_AGE) {
+                checkpoints = tasks.stream().map(KeyedOperators::checkpoint).toList();
+            }
+            prepareNs += prepare(tasks);
         }
         long heap = usedHeap() - heapBefore;
-        operators.prepare(); // Keeps them reachable while the heap is measured.
-        KeyedOperators restarted = new KeyedOperators(plan, blocks, 0, 1, LAST, globals(threshold, LAST));
-        restarted.restore(checkpoint);
-        long restoreNs = repeat(restarted::prepare);
+        tasks.forEach(KeyedOperators::prepare);
+        List<KeyedOperators> restarted = start(plan, LAST, thresholds);
+        for (int task = 0; task < tasks.size(); task++) {
+            restarted.get(task).restore(checkpoints.get(task));
+        }
+        long restoreNs = prepare(restarted);
         Arrays.sort(advanceNs);
-        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
+        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB; rows %08x"
                 .formatted(
                         restoreNs / 1_000_000,
                         (double) loadNs / readingsThrough[WINDOW],
@@ -221,7 +255,23 @@ public final class KeyedBenchmark {
                         advanceNs[TIMED_SLIDES * 99 / 100] / 1e6,
                         advanceNs[TIMED_SLIDES - 1] / 1e6,
                         longestCallNs / 1e6,
-                        heap >> 20);
+                        heap >> 20, rowsDigest);
+    }
+
+    private List<KeyedOperators> start(QueryPlan plan, int slide, IntToLongFunction[] thresholds) {
+        return Arrays.stream(thresholds)
+                .map(threshold -> new KeyedOperators(plan, blocks, 0, 1, slide, globals(threshold, slide)))
+                .toList();
+    }
+
+    private long prepare(List<KeyedOperators> tasks) {
+        return tasks.stream().mapToLong(operators -> repeat(operators::prepare)).sum();
+    }
+
+    /** Lets two builds' rows be compared. Returns the slide that they reach. */
+    private long digest(Span changes) {
+        changes.items().forEach(item -> rowsDigest = 31 * rowsDigest + Arrays.hashCode(item.value()));
+        return changes.through();
     }
 
     private static Globals globals(IntToLongFunction threshold, int slide) {
