@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -107,6 +108,29 @@ class OutageTest {
             int readings = count.applyAsInt(second);
             run(1, _ -> readings);
             assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void twoThinSecondsOfAFleetThatVariesALittleSaveTheirBacklog() {
+        assertSavesTwoThinSecondsAfter(100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a young stream is measured by ten seconds, with six times the margin",
+            withExceptions = AssertionError.class)
+    void soDoThoseInItsFirstMinute() {
+        assertSavesTwoThinSecondsAfter(38);
+    }
+
+    private void assertSavesTwoThinSecondsAfter(int seconds) {
+        run(seconds, second -> second % 10 == 3 ? 38 : 42);
+        long thin = slide();
+        run(2, _ -> 12);
+        run(8, _ -> 42);
+        for (long slide : List.of(thin, thin + 1)) {
+            assertThat(stream.send(readings(slide, 12, 42))).isEqualTo(Verdicts.allSaved(30));
         }
     }
 
@@ -219,7 +243,11 @@ class OutageTest {
     void aRegularLullIsHeldOnlyIfItOutlastsTheLatenessAndThenForOneMore(int lullSeconds, int period) {
         for (int second = 0; second < 250; second++) {
             int phase = Math.floorMod(second - 1, period);
-            run(1, _ -> phase < lullSeconds ? 0 : 8);
+            stream.send(readings(slide(), 0, phase < lullSeconds ? 0 : 8));
+            if (lullSeconds <= 5 || phase <= 5 || phase > lullSeconds + 5) {
+                assertClosesOnTime();
+            }
+            run(1, _ -> 0);
             if (lullSeconds <= 5 || phase < 5 || phase >= lullSeconds + 5) {
                 assertClosesOnTime();
             }

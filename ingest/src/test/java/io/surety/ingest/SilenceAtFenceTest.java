@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small partition is split in two. The lateness is 5 s, and a second is held for 5 minutes at most. */
 class SilenceAtFenceTest {
@@ -109,7 +110,7 @@ class SilenceAtFenceTest {
 
         sendNewestFirst(first, slide());
         awaitNextSlide();
-        run(12);
+        run(7);
         assertClosesOnTime();
     }
 
@@ -205,6 +206,16 @@ class SilenceAtFenceTest {
         runUntil(fence + 1, fleet);
         stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
         stream.host.simulation().runFor(5_000);
+        assertThat(parent.closedThrough()).isEqualTo(fence);
+    }
+
+    @Test
+    @ExpectedToFail(value = "children are asked only once a second is due", withExceptions = AssertionError.class)
+    void aMissedSecondDoesNotWaitForChildrenThatAnsweredBeforeItWasDue() {
+        split();
+        runUntil(fence + 5, slide -> slide == fence ? 0 : HOMES);
+        stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
+        stream.host.simulation().runFor(1_000);
         assertThat(parent.closedThrough()).isEqualTo(fence);
     }
 

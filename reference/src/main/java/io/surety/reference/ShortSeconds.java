@@ -146,6 +146,12 @@ public final class ShortSeconds {
     }
 
     private boolean lacksReadings(Question asked, List<Long> recent) {
+        List<Long> filled = recent.stream().filter(count -> count > 0).toList();
+        return fallsShortOf(asked, recent)
+                || (count(asked.second) > 0 && 5 * filled.size() >= 3 * recent.size() && fallsShortOf(asked, filled));
+    }
+
+    private boolean fallsShortOf(Question asked, List<Long> recent) {
         int from = 0;
         for (int index = Math.max(10, recent.size() - 30); index < recent.size(); index++) {
             from = isFarUnder(recent.get(index), recent.subList(from, recent.size()), asked) ? index : from;

@@ -9,7 +9,7 @@ public final class HoldRule {
     private static final int SILENCE_SECONDS = 5;
 
     /** A stream with readings in this share of its seconds is waited for through every lull. */
-    private static final double BUSY = 0.6;
+    static final double BUSY = 0.6;
 
     /** A partition with so many readings a second can tell by itself that most of them are missing. */
     private static final int READINGS_TO_TELL = 10;

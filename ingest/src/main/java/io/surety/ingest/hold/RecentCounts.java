@@ -6,6 +6,7 @@ import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** How many readings each of the 90 seconds before some second had. They speak for keys that keep no rhythm. */
 public final class RecentCounts {
@@ -91,6 +92,18 @@ public final class RecentCounts {
      * @param exactFrom counts of this size or more that never vary leave nothing to chance
      */
     boolean isFarUnder(long count, double share, int exactFrom) {
+        return isFarUnderAll(count, share, exactFrom)
+                || (count > 0 && withoutLost().isFarUnderAll(count, share, exactFrom));
+    }
+
+    /** Where most seconds have readings, an empty one says nothing of how few a second may have that is not empty. */
+    private RecentCounts withoutLost() {
+        return shareFilledFrom(0) < HoldRule.BUSY
+                ? this
+                : new RecentCounts(Arrays.stream(all).filter(count -> count > 0).toArray());
+    }
+
+    private boolean isFarUnderAll(long count, double share, int exactFrom) {
         long[] measure = measureFrom(0);
         for (int index = measure.length; index < counts.length; index++) {
             if (isFarUnder(counts[index], share, exactFrom, measure)) {
@@ -103,8 +116,8 @@ public final class RecentCounts {
 
     /** Whether a count is under any that {@link #isFarUnder} starts from. */
     boolean isUnderMeasure(long count) {
-        long[] measure = measureFrom(0);
-        return measure.length > 0 && count < measure[0];
+        return Stream.of(measureFrom(0), withoutLost().measureFrom(0))
+                .anyMatch(measure -> measure.length > 0 && count < measure[0]);
     }
 
     RecentCounts plus(RecentCounts other) {
