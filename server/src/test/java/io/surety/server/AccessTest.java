@@ -3,12 +3,14 @@ package io.surety.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.ssl.OpenSsl;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
@@ -38,7 +40,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +53,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AccessTest {
@@ -124,6 +129,24 @@ class AccessTest {
         assertThat(outcomes(as(Role.INGEST))).containsExactly("ok", "ok", "ok", "forbidden", "forbidden", "forbidden");
         assertThat(gateway.calls).isEmpty();
         assertThat(outcomes(as(Role.ADMIN))).containsOnly("ok");
+    }
+
+    @Test
+    @ExpectedToFail("Netty's native TLS engine closes both directions at a close_notify")
+    void aSenderThatHalfClosesItsTlsGetsItsVerdicts() throws IOException {
+        assumeTrue(OpenSsl.isAvailable());
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        Credentials sender = as(Role.INGEST);
+        try (var socket = sender.tls().orElseThrow().getSocketFactory().createSocket(HOST, server.httpPort())) {
+            String request = "POST /v1/streams/readings/readings HTTP/1.1\r\nAuthorization: Bearer " + sender.token()
+                    + "\r\nContent-Type: text/csv\r\nContent-Length: 18\r\n\r\nts,home,load\n1,2,3";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            socket.shutdownOutput();
+            var _ = judging.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"saved\":1");
+        }
     }
 
     @Test
