@@ -150,9 +150,7 @@ final class PeerTarget {
     /** Found in the code, so that a new call is fuzzed without being listed. */
     private static List<Method<?, ?>> methods() {
         return new ClassFileImporter()
-                        .importPackages(
-                                "io.surety.mesh", "io.surety.dataflow", "io.surety.control", "io.surety.cluster")
-                        .stream()
+                .importPackages("io.surety").stream()
                         .flatMap(type -> type.getFields().stream())
                         .filter(field -> field.getRawType().isEquivalentTo(Method.class)
                                 && field.getModifiers().contains(JavaModifier.STATIC))

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
 import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.SuretyException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node starts on its own directory, together with nodes whose directories are from before it was added. */
 class AddedNodeTest extends Restoring {
@@ -71,10 +73,26 @@ class AddedNodeTest extends Restoring {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the other old copy still does not vote, so the removal gets 503 and no cause",
+            withExceptions = SuretyException.class)
+    void orIsRemoved() {
+        startBesideTwo(replaceTheThirdNodeAndStop());
+        stop(0);
+
+        assertGoesOnOnceTheFirstIsRemoved();
+    }
+
+    @Test
     void orOneIsEmptiedAndTheOtherRemoved() {
         startBesideTwo(replaceTheThirdNodeAndStop());
         stop(0);
         restartOn(emptyDisks(), 1);
+
+        assertGoesOnOnceTheFirstIsRemoved();
+    }
+
+    private void assertGoesOnOnceTheFirstIsRemoved() {
         cluster.simulation().runFor(3_000);
         cluster.simulation().await(cluster.gateway(3).removeNode(cluster.id(0)));
 

@@ -55,6 +55,7 @@ final class LateReadingsAreRefused {
             }
         }
         ShortSecondsAreHeld.check(history, counted);
+        ThinSecondsAreHeld.check(history, counted);
         OnlyShortSecondsAreHeld.check(evidence, counted);
     }
 
