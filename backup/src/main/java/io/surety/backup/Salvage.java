@@ -72,6 +72,9 @@ public final class Salvage {
     /** Completes once the backup is durable. A refusal leaves the directory empty. Safe on any thread. */
     public CompletableFuture<BackupIndex> from(List<Copy> copies) {
         return Async.call(loop, () -> {
+            if (directory.list("").contains(BackupIndex.FILE)) {
+                throw refusal("that directory already has a backup. To restore it, leave out --from-directories");
+            }
             BackupIndex.requireEmpty(directory);
             return Async.recover(
                     loop,

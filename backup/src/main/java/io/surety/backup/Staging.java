@@ -147,7 +147,8 @@ public final class Staging {
     private void requireUnformed() {
         if (formedAs != 0) {
             throw conflict("already belongs to cluster " + Long.toHexString(formedAs)
-                    + ". A restore needs nodes on empty directories, which no node of an earlier cluster can reach");
+                    + ". If an earlier run of this restore formed that, it has all of the backup: run `surety status --wait`."
+                    + " Otherwise start the nodes on empty directories, which no node of an earlier cluster can reach");
         }
     }
 

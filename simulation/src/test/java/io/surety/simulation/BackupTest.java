@@ -255,7 +255,7 @@ class BackupTest {
         fleet.start("");
         backUp();
         assertThatThrownBy(() -> operator.restoreOnto(fleet.cluster))
-                .hasMessageContaining("already belongs to cluster");
+                .hasMessageContainingAll("already belongs to cluster", "status --wait");
         fleet.check(fleet.first(), fleet.now() - 4);
 
         SimulatedCluster nodes = operator.emptyNodes(3);

@@ -159,6 +159,19 @@ class SalvageTest {
         assertThatThrownBy(() -> operator.salvage(copies)).hasMessageContaining("is of another cluster");
     }
 
+    @Test
+    void aSecondRunSaysHowToGoOnAndKeepsWhatTheFirstMade() {
+        fleet.start(", partitions: 1");
+        operator = new BackupMachine(fleet.simulation);
+        copy(0);
+        fleet.stop();
+        operator.salvage(copies);
+
+        assertThatThrownBy(() -> operator.salvage(copies)).hasMessageContaining("leave out --from-directories");
+        fleet.moveTo(operator.restore(3));
+        goOnAndCheck();
+    }
+
     /** Until then, the log would make every block again. */
     private void awaitSnapshot(SimulatedDisk disk) {
         assertThat(fleet.simulation.runUntil(
