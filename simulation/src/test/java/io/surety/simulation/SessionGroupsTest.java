@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
+import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
@@ -13,6 +14,7 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
 import java.util.ArrayList;
@@ -132,5 +134,19 @@ class SessionGroupsTest {
         publishThrough(0);
         publishThrough(3);
         cluster.simulation().requireNoHalt();
+    }
+
+    @Test
+    void noPubackIsSentToAClientThatMovesWhileItIsBeingPrepared() {
+        Connection first = new Connection(0, 1, 3_600_000);
+        long turn = ((Opened) take(0, 0, new Open(first, true))).turn();
+        Answer puback = new Answer(new Packet(1, 1, 42, false), false, true);
+        assertThat(take(0, 0, new InSession(new Caller(first, turn, 1), puback)))
+                .isEqualTo(Status.DONE);
+
+        var prepared =
+                cluster.gateway(0).sessions().take(0, List.of(new InSession(new Caller(first, turn, 2), puback)));
+        take(0, 0, new Open(new Connection(0, 2, 3_600_000), true));
+        assertThat(cluster.simulation().await(prepared)).containsExactly(Status.SUPERSEDED);
     }
 }

@@ -21,6 +21,7 @@ public final class SessionsHost extends SideHost {
     private final HeapBudget heap;
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
+    private final PendingOpens opens = new PendingOpens();
     private long chargedBytes;
     private boolean deleted;
 
@@ -32,7 +33,7 @@ public final class SessionsHost extends SideHost {
         group = open(machine, brandNew);
         links.leaders().open(entry.name(), group, loop).serve(SessionCalls.TAKE, steps -> {
             DiskWatch.requireRoom(group.status());
-            return propose(requireClusterTimeMs(), steps);
+            return opens.screen(steps, propose(requireClusterTimeMs(), steps));
         });
         loop.schedule(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
     }
