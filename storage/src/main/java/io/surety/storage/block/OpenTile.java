@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.kernels.Kernels;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,12 @@ final class OpenTile {
         for (int i = fit && highs[position] == null ? to : from; i < to; i++) {
             set(position, firstPlace + i - from, values[i] - base);
         }
+    }
+
+    /** A column's places if each is just an int, or else none. */
+    int[] narrow(int position) {
+        int[] low = lows[position];
+        return low == null || highs[position] != null ? IntArrays.EMPTY_ARRAY : low;
     }
 
     /** If not, the column may still be all zeros. */

@@ -6,6 +6,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -76,14 +77,32 @@ final class PlacedRows {
     /** The same for the rows from one on that have a bit. */
     void putAll(int[] keyIds, long[][] columns, int from, long rows, long startMs) {
         for (int position = 0; position < columns.length; position++) {
-            long[] column = columns[position];
-            long base = baseOf(position, startMs);
-            for (long left = rows; left != 0; left &= left - 1) {
-                int row = from + Long.numberOfTrailingZeros(left);
-                set(position, keyIds[row], column[row] - base);
-            }
+            putColumn(position, keyIds, columns[position], from, rows, baseOf(position, startMs));
         }
         size += Long.bitCount(rows);
+    }
+
+    /** Rows with gaps between them are still mostly in one tile, so that of the middle row is written to directly. */
+    private void putColumn(int position, int[] keyIds, long[] column, int from, long rows, long base) {
+        int number = keyIds[from + (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 2] >>> BlockFormat.KEY_BITS;
+        OpenTile usual = tile(number);
+        int[] narrow = usual == null ? IntArrays.EMPTY_ARRAY : usual.narrow(position);
+        int firstId = number * Tiles.KEYS;
+        long others = 0;
+        for (long left = rows; left != 0; left &= left - 1) {
+            int row = from + Long.numberOfTrailingZeros(left);
+            int place = keyIds[row] - firstId;
+            long value = column[row] - base;
+            if (place >= 0 && place < narrow.length && value == (int) value) {
+                narrow[place] = (int) value;
+            } else {
+                others |= Long.lowestOneBit(left);
+            }
+        }
+        for (; others != 0; others &= others - 1) {
+            int row = from + Long.numberOfTrailingZeros(others);
+            set(position, keyIds[row], column[row] - base);
+        }
     }
 
     private void set(int position, int keyId, long value) {
