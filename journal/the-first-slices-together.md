@@ -110,3 +110,20 @@ It saved 2.64, 2.82 and 2.76 million readings a CPU-second. The figures are ns f
 Eight million a CPU-second allows 42 ns, and the roofline is about 6. No method of ours has 4 ns, so no one kernel closes the gap.
 Keyed work, blocks, counts and judging are three fifths. If they were free, the other 47 to 50 ns would still miss the target.
 Of those, the compiler's 9 should shrink in a longer run, since these JVMs were about a minute old. A 300 s window may also understate the hour's keyed work.
+
+## A first try at bisecting the pauses
+
+Each commit ran `bench faults --window 40 --faults 3 --node-cores 2` on seeds 762623 to 762625 side by side, three times, in alternating pairs. The nodes were untrained and under a minute old.
+
+| commit | worst delay after a pause, ms: median (range) of nine | median delay, ms |
+| --- | --- | --- |
+| `d415ebc8`: the cures and the Raft core | 228 (188-377) | 52-62 |
+| `703dbdc9`: with tiles, redundancy and the host, but no value index yet | 295 (208-415) | 66-79 |
+
+A second pair, `72fe113e` against the Raft core alone (`01d6311f`), ran on a crowded host, and gave 201-482 and 248-781. The release's one quiet run gave 201-252, as `d415ebc8` does.
+That points weakly at the changes after the cures. Young JVMs hide the difference, so the next try needs trained nodes and the 300 s window.
+
+## Work that is kept, and not merged
+
+`94af55a7` charges open readings and keys for what they really take, which ten million plugs need, and judges shuffled rows faster. It has not run on real nodes or through the whole suite.
+It changes the weights of partition format 6 in place, so it needs a new version once that format is released.
