@@ -15,6 +15,11 @@ record BatchBuffers(SentBatch sent, NumberedBatch numbered) {
     /** They are the caller's until its task ends. */
     static BatchBuffers of(Buffers ofLoop, StreamSchema schema) {
         LinkedHashMap<StreamSchema, BatchBuffers> kept = ofLoop.of(Recent.class, Recent::new).bySchema;
+        // Hashing a schema visits all its parts, which are seldom in the cache.
+        var last = kept.lastEntry();
+        if (last != null && last.getKey().equals(schema)) {
+            return last.getValue();
+        }
         BatchBuffers buffers =
                 kept.computeIfAbsent(schema, _ -> new BatchBuffers(new SentBatch(schema), new NumberedBatch(schema)));
         if (kept.size() > MAX_SCHEMAS) {
