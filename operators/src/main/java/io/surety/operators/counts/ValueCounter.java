@@ -51,22 +51,31 @@ final class ValueCounter {
 
     void add(long[] values, int count) {
         others = LongArrays.grow(others, otherCount + count, otherCount);
+        for (int i = addUntilFull(values, 0, count); i < count; i = addUntilFull(values, i + 1, count)) {
+            int slot = values[i] >= 0 && values[i] < limit ? (int) values[i] : limit;
+            counters[slot] = 1;
+            carries.add(slot);
+        }
+    }
+
+    /** Returns the index of the value whose counter wrapped, or {@code to}. A call within this loop would slow all of it. */
+    private int addUntilFull(long[] values, int from, int to) {
         byte[] small = counters;
         long[] rest = others;
         int restCount = otherCount;
         int end = limit;
-        for (int i = 0; i < count; i++) {
+        int i = from;
+        for (; i < to; i++) {
             long value = values[i];
             int isOther = (int) ((value | (end - 1 - value)) >> 63);
-            int slot = ((int) value & ~isOther) | (end & isOther);
             rest[restCount] = value;
             restCount -= isOther;
-            if (++small[slot] == 0) {
-                small[slot] = 1;
-                carries.add(slot);
+            if (++small[((int) value & ~isOther) | (end & isOther)] == 0) {
+                break;
             }
         }
         otherCount = restCount;
+        return i;
     }
 
     /** Null if there was nothing to count. */
