@@ -1,6 +1,7 @@
 package io.surety.operators.counts;
 
 import io.surety.kernels.Kernels;
+import io.surety.protocol.bytes.BitLoops;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -51,31 +52,40 @@ final class ValueCounter {
 
     void add(long[] values, int count) {
         others = LongArrays.grow(others, otherCount + count, otherCount);
+        keepOthers(values, count);
         for (int i = addUntilFull(values, 0, count); i < count; i = addUntilFull(values, i + 1, count)) {
-            int slot = values[i] >= 0 && values[i] < limit ? (int) values[i] : limit;
+            int slot = slotOf(values[i], limit);
             counters[slot] = 1;
             carries.add(slot);
+        }
+    }
+
+    private void keepOthers(long[] values, int count) {
+        marks = LongArrays.grow(marks, Math.ceilDiv(count, Long.SIZE), 0);
+        Kernels.best().markBetween(values, count, 0, limit - 1, marks);
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long bits = ~marks[first / Long.SIZE] & BitLoops.maskOf(Math.min(Long.SIZE, count - first));
+            for (; bits != 0; bits &= bits - 1) {
+                others[otherCount++] = values[first + Long.numberOfTrailingZeros(bits)];
+            }
         }
     }
 
     /** Returns the index of the value whose counter wrapped, or {@code to}. A call within this loop would slow all of it. */
     private int addUntilFull(long[] values, int from, int to) {
         byte[] small = counters;
-        long[] rest = others;
-        int restCount = otherCount;
         int end = limit;
-        int i = from;
-        for (; i < to; i++) {
-            long value = values[i];
-            int isOther = (int) ((value | (end - 1 - value)) >> 63);
-            rest[restCount] = value;
-            restCount -= isOther;
-            if (++small[((int) value & ~isOther) | (end & isOther)] == 0) {
-                break;
+        for (int i = from; i < to; i++) {
+            if (++small[slotOf(values[i], end)] == 0) {
+                return i;
             }
         }
-        otherCount = restCount;
-        return i;
+        return to;
+    }
+
+    private static int slotOf(long value, int limit) {
+        int isOther = (int) ((value | (limit - 1 - value)) >> 63);
+        return ((int) value & ~isOther) | (limit & isOther);
     }
 
     /** Null if there was nothing to count. */
