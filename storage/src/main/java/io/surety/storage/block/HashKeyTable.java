@@ -60,6 +60,10 @@ public final class HashKeyTable implements KeyTable {
     private int sweepHand;
     private long reuses;
 
+    /** Only keeps the compiler from dropping {@link #fetchNewest}. */
+    @SuppressWarnings("UnusedVariable")
+ private long fetched;
+
     HashKeyTable(StreamSchema schema, long seed) {
         index = new KeyIndex(schema, seed);
         sequenced = schema.sequenceColumn() >= 0;
@@ -312,6 +316,7 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private int noteEach(ReadingBatch batch, long[] timesMs, int from, int to, long startMs, int[] ids) {
+        fetchNewest(ids, from, to);
         for (int row = from; row < to; row++) {
             int id = ids[row];
             long timeMs = timesMs[row];
@@ -322,6 +327,16 @@ public final class HashKeyTable implements KeyTable {
             setNewest(id, timeMs, sequence);
         }
         return to;
+    }
+
+    /** Brings some keys' newest times to the cache, in a loop so short that many misses overlap. */
+    private void fetchNewest(int[] ids, int from, int to) {
+        long[] newest = newestMs;
+        long sum = 0;
+        for (int row = from; row < to; row++) {
+            sum += newest[Math.max(0, ids[row])];
+        }
+        fetched += sum;
     }
 
     private void setNewest(int id, long timeMs, long sequence) {
