@@ -1,0 +1,375 @@
+# The journal
+
+Why Surety is built as it is. An entry gives a problem, the options that were tried with their numbers, and what failed.
+Each tells of the code at its time, and a later one may overturn it: [the manual](../README.md#documentation) has today's product. A commit hash that is named here is in this repository's history.
+
+## Design decisions
+
+### Saving readings
+
+- [Closing a slide: an elected leader, or none](elected-or-leaderless.md)
+- [Key lookup and the identity check](key-lookup.md)
+- [Enforcing max_rate across partitions](rate-limit.md)
+- [A refusal that can lapse](stale-attempts.md)
+- [How the client decides to resend](client-failover.md)
+- [One tick, and batches that are earned](one-tick.md)
+- [A replay is told what is closed](seals-and-loads.md)
+
+### Outages
+
+- [Holding a second for its backlog](held-seconds.md)
+- [Keys that owe](keys-that-owe.md)
+- [A second waits for readings that are known to be held up](held-up-readings.md)
+- [Any open second may spill](any-second-spills.md)
+
+### Storage
+
+- [The slide log](slide-log.md)
+- [Readings at their keys' ids, and blocks of tiles](tiles.md)
+- [Blocks sorted by value, and one column codec](block-format.md)
+- [A snapshot stands on blocks](snapshots-and-blocks.md)
+
+### The main job's operators
+
+- [Value-range counts](value-range-counts.md)
+- [Range owners, or counts at each partition](owners-or-partitions.md)
+- [Counting with no sort, and adding counts as bit planes](counts-in-planes.md)
+- [Moving value ranges](moving-ranges.md)
+- [Comparing 400,000 medians with a median that moves](keyed-threshold.md)
+- [A value index in place of the band](value-index.md)
+- [The Vector API, with no flag and no cold start](vector-kernels.md)
+- [Finding each key's own quantile](per-key-quantiles.md)
+- [Fewer rows, and a base in slices](cheaper-rows.md)
+
+### Queries and the graph
+
+- [Planning queries](query-planning.md)
+- [Refusing SQL by default, and Calcite without its libraries](refuse-by-default.md)
+- [Exact aggregates, and one class for each](exact-aggregates.md)
+- [Proving a rank error without grants](proven-bounds.md)
+- [Every edge is a pulled feed](pulled-feeds.md)
+- [One host for every operator](one-host.md)
+- [Derived streams, and when to shuffle](derived-streams.md)
+- [Where a table's rows live](tables.md)
+- [Planning joins, and tasks that read tasks](joins.md)
+- [One view for a task's subscribers](shared-views.md)
+
+### Replication and faults
+
+- [Owning Raft's rules](own-raft-core.md)
+- [The replication library, and how much of it to use](replication-library.md)
+- [Taking over at the close](takeover.md)
+- [Telling a busy leader from a broken one](busy-or-broken.md)
+- [Surviving two losses](surviving-two.md)
+- [Replicas that only store](storing-replicas.md)
+- [The old-disk guard](old-disk-guard.md)
+- [Restarting beside a dead voter](restart-beside-a-dead-voter.md)
+- [Who votes while a replica moves](votes-in-a-move.md)
+- [Acting only on a catalog that is current](catalog-lease.md)
+
+### Backups and removals
+
+- [A backup of a running cluster](online-backup.md)
+- [Directory tokens in place of eras](directory-tokens.md)
+- [Restoring from copies of different ages](salvage.md)
+- [Removing nodes: collect, plan, apply](planned-removals.md)
+
+### Load and memory
+
+- [What a task can give up that really saves CPU](overload.md)
+- [Saving past capacity](goodput.md)
+- [Ingest takes the priority of its tasks](priority-of-ingest.md)
+- [One budget for the heap](heap-budget.md)
+- [Keeping the heap near what is live](heap-size.md)
+- [Starting from an AOT cache](aot-cache.md)
+
+### Large clusters
+
+- [What grows with the cluster](scale-limits.md)
+- [Moving replicas without losing a copy or a ceiling](placement.md)
+- [A controller that does no harm](harmless-controller.md)
+- [Splitting a partition while it runs](partition-splits.md)
+- [The combining tree](combining-tree.md)
+- [Knowing who is alive without pinging everyone](hearsay.md)
+- [The control state and the survey in a large cluster](state-and-survey.md)
+- [Many nodes joining at once](joining.md)
+
+### Interfaces
+
+- [MQTT with no broker](mqtt.md)
+- [Reading devices' own messages](topic-mappings.md)
+- [Keeping what a PUBACK cannot refuse](kept-messages.md)
+- [Giving a message its arrival time once](replicated-mqtt-sessions.md)
+- [Which parsers read CSV and NDJSON](text-parsing.md)
+- [A doubt is settled from the whole text](doubts-in-text.md)
+- [Kafka Connect: when to commit, and what a record is](kafka-connect.md)
+- [Certificates before there is a cluster](secrets.md)
+- [Counting every result once, for longer than it is kept](the-record.md)
+- [The dashboard, metrics and log are views of the status](watching-from-the-status.md)
+
+## Measurements
+
+- [The first slices together](the-first-slices-together.md)
+- [The baseline](baseline.md)
+- [Beside Kafka and Flink](peers.md)
+- [Result delay, healthy and through faults](result-delay.md)
+- [CPU and memory](cost.md)
+- [What everything after a closed slide costs](operator-cost.md)
+- [What a row of text costs](text-cost.md)
+- [From a slide's close to its rows, on many machines](close-to-rows.md)
+- [Runs on 10 to 100 machines](large-runs.md)
+- [A thousand machines](thousand-machines.md)
+- [What the fixes cost, and how they were checked](what-the-fixes-cost.md)
+- [The dataflow redesign, which is not in the product](the-redesign.md)
+- [Runs up to `7152a46`](past-runs.md)
+
+## Testing
+
+- [The simulation, and what it found](simulation.md)
+- [Steering real nodes into every path, on any machine](audit-scripts.md)
+- [Testing two faults at once](two-faults-in-tests.md)
+- [Checking every answer at full scale](checking-at-full-scale.md)
+- [Sending and checking from many machines](sharded-benchmark.md)
+- [Fuzzing in two ways](fuzzing.md)
+- [A shorter CI](a-shorter-ci.md)
+- [Reading the code against Netty, Calcite and MQTT](library-reviews.md)
+- [What the audit and the simulation could not see](audit-blind-spots.md)
+- [A regression that was an audit short of cores](an-audit-short-of-cores.md)
+- [Three checks had grown weaker](checks-that-had-weakened.md)
+- [Checks of timing that were too loose, and one that was too strict](loose-timing-checks.md)
+- [Suspected bugs under load that the simulation did not show](not-shown-under-load.md)
+- [A browser test that failed one run in six](browser-test-warning.md)
+- [Documents that disagreed](documents-that-disagreed.md)
+- [A second reading of the tests that the cures changed](tests-that-the-cures-changed.md)
+- [A second reading of the tests that the new engine changed](tests-that-the-new-engine-changed.md)
+
+## Bugs and their causes
+
+### Verdicts and changes of terms
+
+- [A change began before its slide, and a second passed both limits](change-begins-early.md)
+- [The detail of a `future` showed other rows' dates](future-shows-other-dates.md)
+- [A reading counted although its only verdict was `future`](future-that-counts.md)
+- [A row that came on time was late, because it waited for a loan](loan-across-the-close.md)
+- [A split stranded a loan](loan-past-the-fence.md)
+- [A later send overtook an earlier one during a split](order-through-a-split.md)
+- [One key counted twice, by the way that it came](outer-spaces.md)
+- [A stream's past settings filled the catalog](past-terms.md)
+- [The resend of a saved reading was refused after a change of timing](resend-after-a-change.md)
+- [A shorter lateness did not hold from its slide](shorter-lateness.md)
+- [A late copy of a deletion deleted a later stream](stale-delete.md)
+- [Dead keys were never given back](dead-keys.md)
+
+### Held seconds
+
+- [A backlog that outgrew the heap was lost unless it came oldest first](backlog-past-the-heap.md)
+- [Backlogs that `outage` did not save](backlogs-that-are-not-held.md)
+- [A full hold refuses its oldest second once its room shrinks](full-hold-whose-room-shrinks.md)
+- [The end of a long hold froze the workers](long-hold-of-small-seconds.md)
+- [`outage` that was declared at going live held nothing](outage-declared-at-going-live.md)
+- [`outage` held nothing in its first seconds](outage-just-added.md)
+- [Spills that came back early took the room of an older backlog](recalled-spills-fill-the-room.md)
+- [A resend cost more the longer a second was held](resends-into-a-held-second.md)
+- [A silence within a minute of a lull was not held](silence-after-a-lull.md)
+- [A silence that began just before a split's handover was not held](silence-at-a-split.md)
+- [A hold at a split's handover stopped a task that may withhold rows](split-in-a-hold.md)
+- [Readings that are turned away unread](unread-readings.md)
+
+### Queries and labels
+
+- [An early answer said "exact" where the query fails](early-answers-and-failures.md)
+- [Estimates stopped far past the last close](estimates-far-ahead.md)
+- [One task's exception halted every node](exceptions-in-a-task.md)
+- [A result's failure, count and coverage belong in its header](failures-in-the-header.md)
+- [Divisions that failed a query which left them out](failures-that-were-left-out.md)
+- [A held median was put down to a slow commit](held-median-blamed-on-a-commit.md)
+- [A later task could not use history if it shared its counts](history-behind-shared-counts.md)
+- [A large `LIMIT` became several times slower](large-limits.md)
+- [A result that committed 12 s late was labelled on time](late-commits.md)
+- [A list of 1,000 ids stalled every node](long-in-lists.md)
+- [Labels that blamed the wrong thing](misleading-causes.md)
+- [A plan was stored against another stream of the same name](stale-plan.md)
+- [Tasks that share a window, and results that are made late](tasks-that-share-a-window.md)
+- [An owner answered for a window that it had not counted](window-that-starts-too-late.md)
+
+### Subscribers
+
+- [An alert never cleared under `empty=skip`](alert-that-never-cleared.md)
+- [A subscriber to changes waited for ever beside one that skipped](changes-beside-a-skipper.md)
+- [Readers of history delayed live subscribers](history-readers-delay-live-ones.md)
+- [A Java subscriber never gave up on a result that no node had room for](never-giving-up.md)
+- [A dead spare ended a subscriber that paused](paused-subscribers.md)
+- [A subscriber did not know where it was](resuming-subscriptions.md)
+- [`empty=skip` left out results that had rows](skipped-rows.md)
+- [A slow spare connection ended a subscription that was up to date](slow-spare-connection.md)
+- [A subscriber waited without end for results that were decided](stalled-subscriptions.md)
+- [A huge step repeated a result](step-past-the-end-of-time.md)
+- [A subscriber went on with another task of the same name](subscribers-and-tasks.md)
+- [Behind a proxy, a node's death ended a subscription as if it were complete](subscription-ended-by-a-proxy.md)
+- [One `top` call ended a task's other subscribers](top-ends-others.md)
+
+### The Java writer and other calls
+
+- [Slow callbacks let a writer fill the heap](callbacks-that-fall-behind.md)
+- [The Java client held six times its bound, and hung when its reader ran out of heap](client-memory.md)
+- [A very long wait overflowed in the Java client](endless-waits-in-the-client.md)
+- [`flush` hid a failed send](flush-and-failures.md)
+- [An idle writer was stranded when the nodes were replaced](idle-writers.md)
+- [A large send waited for as long as another thread kept sending](large-send-on-a-shared-writer.md)
+- [A writer's route after going back](route-of-another-history.md)
+- [ClusterApi waited for ever in the middle of a reply](silent-mid-reply.md)
+- [A writer stayed with two nodes that were cut off](writer-trapped-in-a-minority.md)
+- [A writer saved into another cluster](writers-and-clusters.md)
+
+### Files and replays
+
+- [A broken item hid the rest of its array](json-array-tail.md)
+- [Five ways in which a file was misread in silence](misread-files.md)
+- [The repeated hour, where no time turns back](repeated-hour-without-a-turn.md)
+- [A key with U+FFFD was refused in text](replacement-character.md)
+- [An interrupted replay refused for good to resume](replay-cut-too-far.md)
+- [A resumed replay called saved rows `late`](resumed-replays.md)
+- [A replay sorts first](sorted-replay.md)
+- [A stray quote held up a pipe](stray-quote-in-a-pipe.md)
+- [A stray quote costs one row](stray-quotes.md)
+- [An address, an old summer time, and thousands between tabs](three-more-misread-files.md)
+
+### MQTT
+
+- [An array's item was not read, and one bad value refused a whole message](array-items-and-flawed-json.md)
+- [Readings stamped on arrival were refused as late](arrival-is-late.md)
+- [A resent message with no time counted twice](arrival-resends.md)
+- [The example bridge dropped readings](bridge-drops.md)
+- [One token could take another's client id](client-id-takeover.md)
+- [Damaged JSON passed by its mapping, and a wrong value was saved](damaged-json-read-another-way.md)
+- [A device that knew only RSA could not connect, and nothing said why](devices-that-know-only-rsa.md)
+- [The read token could read any device's messages](kept-payloads.md)
+- [One client could block every device for a day](kept-space-full.md)
+- [Kept messages could be skipped or deleted unread](kept-times.md)
+- [Four messages that mappings misread](mapped-payloads.md)
+- [An array of objects was not read if a member's name was digits](member-named-by-digits.md)
+- [A reading on a mistyped topic gave way to statuses](mistyped-topics.md)
+- [A mixed MQTT message lost its unmapped readings](mixed-messages.md)
+- [A resend overtook its message, and both counted](overtaken-message.md)
+- [A device that connected again at once lost its QoS 0 readings](replaced-before-it-was-read.md)
+- [Resends counted twice if packet ids had gaps](scattered-packet-ids.md)
+- [Streams that shared a topic disturbed each other](shared-topics.md)
+- [MQTT messages were read by an old mapping](stale-mapping.md)
+- [A new reading was taken for a resend](stale-packet-ids.md)
+- [A mapping's star acknowledged readings and dropped them](star-that-dropped-readings.md)
+- [A status that is not JSON was refused as a stream's message](statuses-that-are-not-json.md)
+- [Two readings were given one millisecond](taken-stamps.md)
+
+### Kafka
+
+- [The Kafka sink read aborted transactions](aborted-records.md)
+- [A dead letter that was too large was dropped](dead-letter-lost.md)
+- [Dead letters for readings in the future](future-dead-letters.md)
+- [Dead letters made on-time readings late](letters-hold-up-readings.md)
+- [The Kafka sink committed records that it never had](sink-offsets.md)
+- [Three things that stopped the Kafka sink](sink-stops.md)
+- [A Kafka source died if the query failed at its first slide](source-that-starts-at-a-failing-slide.md)
+- [The Kafka sink trusted four habits of Connect](what-connect-does-unasked.md)
+
+### Networks, disks and processes
+
+- [Results stopped in a bridge cut](bridge-cut-stalls.md)
+- [A large value could not be read in a bridge cut](large-values-in-a-bridge-cut.md)
+- [Noticing a lost call](lost-calls.md)
+- [A burst of open files could halt a node](burst-of-files.md)
+- [The status blamed the disk of a node that was only busy](busy-taken-for-a-stuck-disk.md)
+- [Copies that counted as safe, and were not](copies-that-were-not-safe.md)
+- [After a failed force](failed-forces.md)
+- [With low disks, refusals depended on who led](low-disks-and-leaders.md)
+- [One nearly full disk stopped a third of a stream](nearly-full-disk.md)
+- [Nodes at new addresses never found each other](new-addresses.md)
+- [Two processes with one id both voted](one-process-an-id.md)
+- [A loop's steps could overtake each other](steps-out-of-order.md)
+- [A node whose log was stuck answered nothing](stuck-log.md)
+- [MicroRaft only logged its handlers' exceptions](swallowed-raft-failures.md)
+- [Two runs of `init` formed two clusters](two-founders.md)
+- [An unreadable sector in a snapshot stopped a start](unreadable-files.md)
+
+### Old and empty disks
+
+- [A backup of a history that was given up](abandoned-history.md)
+- [Three empty replicas founded their group again](empty-replicas.md)
+- [A node that missed 16 starts was taken for one from another history](eras-ordered-by-one-clock.md)
+- [Restored feeds were believed past their logs](feeds-ahead-of-logs.md)
+- [After one wrong clock, a later backup was let in](later-backup-after-a-wrong-clock.md)
+- [Empty range owners moved the safe mark past their real disks](marks-on-empty-disks.md)
+- [Control nodes on old copies had intact disks swept](old-controllers-sweep.md)
+- [A very old disk was taken for a later one](older-than-every-era.md)
+- [A restored cluster gave out ids again](restored-ids.md)
+- [Retired machines formed a second cluster](retired-controllers.md)
+- [Tasks never yielded after a rolling backup was restored](rolling-backups.md)
+- [Two empty replicas elected a stale third](two-empty-one-stale.md)
+
+### Moves and removals
+
+- [A removal that failed had still banned the node](failed-remove.md)
+- [A move to a node whose disk hangs was never given up](hung-disk-moves.md)
+- [The limits of a cluster ignored zones](limits-and-zones.md)
+- [A move that the last control node missed](move-that-the-third-missed.md)
+- [Two moves that never ended](moves-that-never-end.md)
+- [A refused removal lost a stream, and one that was made was denied](refused-remove.md)
+- [Three waits for something that could not come](replicas-that-were-never-ready.md)
+- [`cluster up` never resumed after a removal](resuming-after-remove.md)
+- [A stop of all nodes just after a removal lost rows and counts](stop-just-after-a-removal.md)
+- [`status --wait` overlooked a drained node that had stopped](stopped-drained-node.md)
+- [Removing two lost nodes stopped a stream for good](stranded-by-remove.md)
+
+### Overload
+
+- [A cold start gets on-time readings refused](cold-start-and-many-partitions.md)
+- [Many low priorities made a high one late](low-priorities-crowd-out-a-high-one.md)
+- [Nodes added in an overload got readings refused](nodes-added-in-an-overload.md)
+- [Relief handed work to a replica that was loading](relief-that-hurt.md)
+- [Past capacity, saving fell to nothing](saving-past-capacity.md)
+- [A task that fitted again stayed on its fallback](stuck-on-the-fallback.md)
+- [`apply` accepted more partitions than the cores could keep up](too-many-partitions.md)
+- [One stream's waiting bodies got another's readings refused](waiting-bodies.md)
+
+### The heap
+
+- [Keeping a flood within the heap](heap-limits.md)
+- [A year of backfill filled every heap](indexes-on-the-heap.md)
+- [Two limits that were not limits](ports-and-replies.md)
+- [A newcomer with a small heap throttles a healthy stream](small-newcomer.md)
+- [Snapshots and moves took heap without asking](snapshots-in-a-full-heap.md)
+- [Many thin open seconds filled the heap](sparse-open-seconds.md)
+- [A split in a full heap ended nodes](split-in-a-full-heap.md)
+- [Two slips in asking for operators' heap](stopped-for-good.md)
+- [A stopped merge left the status at 200](stopped-merges.md)
+- [A stopped task filled the disks, and took every node from its load balancer](stopped-tasks-and-disks.md)
+- [With the controller short of heap, a stuck task still stopped those that share its window](stuck-task-on-a-short-heap.md)
+- [Many readers of large results still ended a node](uncharged-lines.md)
+- [Loans of `max_rate` filled the heap](uncharged-loans.md)
+- [The counts of open seconds were not charged](uncharged-open-counts.md)
+- [One subscriber to a large result ended a node](views-ask-first.md)
+- [Manifests within the stated limits ended nodes](what-a-cluster-can-hold.md)
+
+### Upgrades
+
+- [A backfill by the last release left the gap before going live unheld](backfill-across-the-upgrade.md)
+- [The upgrade counted every retained result again](counted-again-at-the-upgrade.md)
+- [A slide that a release had failed has a result after the upgrade](failed-slide-served-after-the-upgrade.md)
+- [Every release had one version](one-version-for-every-release.md)
+- [A padded key's resend counted twice across the upgrade](padded-keys-across-the-upgrade.md)
+- [Mending a stored plan](stored-plans.md)
+- [A task from the first release failed where a step of a sum overflowed](stored-sums.md)
+- [A task from the first release kept its order of ties](stored-ties.md)
+- [After an upgrade, one old disk kept the cluster down](undated-identities.md)
+- [Slide logs gained cuts with no new version](unversioned-cuts.md)
+- [An upgrade as a split began left every node at 503](upgrade-as-a-split-begins.md)
+
+### Commands, the record and the dashboard
+
+- [Three commands that misled](command-line-truth.md)
+- [The dashboard showed a deleted task under a new one's name](dashboard-and-reused-names.md)
+- [A dashboard that outlives its node](dashboard-failover.md)
+- [`init --secrets` could not be run again after Ctrl-C](interrupted-secrets.md)
+- [The record lost a dying node's refusals, and a deleted task's last results](last-counts.md)
+- [A command lost output to a non-blocking pipe, and exited with 0](non-blocking-output.md)
+- [Any user could read a data directory](private-data-directory.md)
+- [An old disk had refusals counted twice](refusals-counted-twice.md)
