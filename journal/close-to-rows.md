@@ -7,7 +7,7 @@ No node was busy on average, and [a profile had no peak](large-runs.md#the-delay
 
 ## Finding where it went
 
-Each node now logs a slide's [milestones](../docs/monitoring.md#where-a-results-time-goes) in cluster time. This was the first trace, of 10 machines with
+Each node now logs a slide's [milestones](../docs/architecture.md#where-a-results-time-goes) in cluster time. This was the first trace, of 10 machines with
 4 million plugs, 50 partitions and a window of 30 s. It had a median of 191 ms and a p99 of 404.
 
 | done, median ms after the close | |

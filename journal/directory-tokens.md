@@ -11,7 +11,7 @@
 | Copies of different ages lost their last seconds unnoticed. | The marks trail. | Copies from different stops conflict. For copies of running nodes, [decisions say what was closed](#copies-of-running-nodes). |
 
 **The rule.** A directory adds a random token at each start. The map lists, for each node, the token of the last directory that *caught up*. A directory that lacks it is older, and one that is past it is ahead.
-Control nodes vote before there is a controller, so they keep each other's listed tokens and compare them both ways. [The manual](../docs/replication.md#copied-directories) has the outcomes.
+Control nodes vote before there is a controller, so they keep each other's listed tokens and compare them both ways. [The manual](../docs/internals/replication.md#copied-directories) has the outcomes.
 
 ## Designs
 

@@ -18,7 +18,7 @@ Replicas keep rhythms and counts so that any can lead, but no verdict rests on a
 
 The price is that a due second takes readings until a leader has logged its close. That is some milliseconds, or a failover. The promise under `outage` allows it, and `OnlyShortSecondsAreHeld` now does too.
 
-[The manual](../docs/ingest.md#held-seconds) has the rule. `ShortSeconds` is its brute force: `HoldRuleTest` compares the two second by second, and the simulation holds refusals against it.
+[The manual](../docs/outages.md#the-rule) has the rule. `ShortSeconds` is its brute force: `HoldRuleTest` compares the two second by second, and the simulation holds refusals against it.
 With a rule that never holds, or one that always does, two of the first six seeds with `outage` failed.
 
 ## Results

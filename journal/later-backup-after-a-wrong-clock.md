@@ -26,6 +26,6 @@ On real processes, the node is now set aside and refilled in both of the tester'
 
 - **A later backup makes another node exit.** It remembers the generations of the given-up history. If a wrong clock has left another node's present one lower, that node hears of a later process with its id, and exits with 70. It has to be started again.
   `aLaterBackupOfAnotherNodeIsRefilled` is expected to fail. No fix was built. The running node cannot tell this from a real successor, and the backup's node cannot drop what it remembers until it has been judged, perhaps by the very node that it refuses to hear.
-  That changes the modelled [rule for ids](../docs/replication.md#one-process-for-each-id), which keeps two processes from voting as one node.
+  That changes the modelled [rule for ids](../docs/internals/replication.md#one-process-for-each-id), which keeps two processes from voting as one node.
 - **Versions can still come from one clock**, if an era begins while there is no cluster time, as at a removal by two nodes whose clocks disagree. If that clock is ahead, versions are a counter until time catches up, and `beganAfter` can be wrong after a restore.
   This is from reading, and has not been shown. Taking the lower of the two clocks would only move the fault to a clock that is behind.

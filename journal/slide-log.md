@@ -11,7 +11,7 @@ directions:
 - Some readers want a few bytes from the middle of a value of megabytes.
 - Once the blocks are gone the counts cannot be recomputed, so damage should cost as little as possible.
 
-The format is in [docs/storage-formats.md](../docs/storage-formats.md).
+The format is in [docs/storage-formats.md](../docs/internals/storage-formats.md).
 
 ## Method
 

@@ -1,6 +1,6 @@
 package io.surety.ingest.hold;
 
-/** Says whether a second is short. docs/ingest.md has the rule in words, and the reference module by brute force. */
+/** Says whether a second is short. docs/outages.md has the rule in words, and the reference module by brute force. */
 public final class HoldRule {
     /** Fewer keys, readings or repeats than this can do anything by chance, or by hand. */
     static final int FLEET = 20;
