@@ -80,4 +80,4 @@ No other method has 1 ns. What is left is many short passes, and fixed costs for
 encoded and decoded again at the leader, and scattered rows cost 10 to place. A little later they took 12, 15, 11 and 7 on `shuffled`, and 17, 10, 36 and 9 on `text-keys`, where the leader
 decodes each key to a string and then compares it.
 
-An open reading is still charged 48 bytes of heap, the price of a listed one. Which readings are placed depends on the log alone, so that can be lowered with no disagreement among replicas.
+What tiles are charged against the heap has [its own entry](price-of-a-reading.md).

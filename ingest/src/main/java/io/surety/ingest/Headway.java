@@ -60,6 +60,8 @@ final class Headway {
     }
 
     private long weightThrough(long slide) {
-        return store.looseRowsThrough(slide) + Room.weightOfPacked(store.schema(), store.packedBytesThrough(slide));
+        return store.listedRowsThrough(slide)
+                + Room.weightOfPlaced(store.schema(), store.placedBytesThrough(slide))
+                + Room.weightOfPacked(store.schema(), store.packedBytesThrough(slide));
     }
 }

@@ -60,11 +60,16 @@ final class Judge {
     private final Headway headway;
     private final FutureRefusals refusals;
     private final RowChecks checks;
+    private final long mostWeightOfTile;
     private final Cursor[] cursors = new Cursor[CURSORS];
     private NumberedBatch numbered;
     private ReadingBatch batch;
     private long batchNumber;
+
+    /** What the listed, placed and packed readings count as. */
     private long openReadings;
+
+    private long placedBytes;
     private long weightOfSeconds;
     private Room room = Room.MOST;
     private int version = Formats.VERSION;
@@ -109,6 +114,7 @@ final class Judge {
         schema = spec.schema();
         headway = new Headway(store, cutoffs);
         refusals = cutoffs.refusals();
+        mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
         checks = new RowChecks(schema);
         numbered = new NumberedBatch(schema);
         batch = numbered.readings();
@@ -234,7 +240,10 @@ final class Judge {
 
     /** The open slides have changed by other means than a verdict. */
     void recount() {
-        openReadings = store.looseRows() + Room.weightOfPacked(schema, store.packedBytes() + spills.heapBytes());
+        placedBytes = store.placedBytes();
+        openReadings = store.listedRows()
+                + Room.weightOfPlaced(schema, placedBytes)
+                + Room.weightOfPacked(schema, store.packedBytes() + spills.heapBytes());
         weighSeconds();
         for (Cursor cursor : cursors) {
             cursor.readings = null;
@@ -291,7 +300,7 @@ final class Judge {
             holds.turnedAway(slide, clockMs);
             return Finding.NO_ROOM;
         }
-        if (heapRoomIn(cursor) <= 0) {
+        if (ownRoomIn(cursor) <= 0) {
             return Finding.NO_ROOM;
         }
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
@@ -304,10 +313,23 @@ final class Judge {
             weighSeconds();
         }
         keys.noteReading(id, timeMs, batch.sequenceOf(row));
+        int listedBefore = readings.listedRows();
+        long bytesBefore = readings.placedBytes();
         readings.add(id, batch, row);
+        weighGrowth(readings, listedBefore, bytesBefore);
         cursor.room--;
-        openReadings++;
         return null;
+    }
+
+    /** Gives just what {@link #recount} would, as a replica that starts from a snapshot does that. */
+    private void weighGrowth(SlideReadings readings, int listedBefore, long bytesBefore) {
+        openReadings += readings.listedRows() - listedBefore;
+        long moreBytes = readings.placedBytes() - bytesBefore;
+        if (moreBytes != 0) {
+            openReadings -= Room.weightOfPlaced(schema, placedBytes);
+            placedBytes += moreBytes;
+            openReadings += Room.weightOfPlaced(schema, placedBytes);
+        }
     }
 
     private boolean isEarly(long timeMs, long slide) {
@@ -380,21 +402,23 @@ final class Judge {
             return saved;
         }
         int from = saved + 1;
-        int most = (int) Math.min(end - from, Math.min(cursor.room, heapRoomIn(cursor)));
+        // Each row might open a tile.
+        long sureToFit =
+                Math.max(0, cursor.mostOpenReadings - takenRoom()) / (store.isPlacing() ? mostWeightOfTile : 1);
+        int most = (int) Math.min(Math.min(end - from, sureToFit), Math.min(cursor.room, ownRoomIn(cursor)));
         int to = store.keys().noteWhileNewest(batch, from, from + most, slide, numbered.ids());
         if (to > from) {
+            int listedBefore = cursor.readings.listedRows();
+            long bytesBefore = cursor.readings.placedBytes();
             cursor.readings.addAll(batch, from, to, numbered.ids());
             cursor.room -= to - from;
-            openReadings += to - from;
+            weighGrowth(cursor.readings, listedBefore, bytesBefore);
         }
         return to - 1;
     }
 
-    private long heapRoomIn(Cursor cursor) {
-        SlideReadings slide = cursor.readings;
-        return Math.min(
-                Math.max(0, cursor.mostOpenReadings - takenRoom()),
-                cursor.mostOwnReadings - (slide == null ? 0 : slide.size()));
+    private static long ownRoomIn(Cursor cursor) {
+        return cursor.mostOwnReadings - (cursor.readings == null ? 0 : cursor.readings.size());
     }
 
     private long timeOf(int row) {
@@ -432,7 +456,9 @@ final class Judge {
         cursor.mostOpenReadings = version >= Formats.ANY_SPILLS
                 ? headway.limitFor(slide, openWeight(), forReadings)
                 : forReadings - (holds.any() ? headway.oldReserveFor(slide, room) : 0);
-        cursor.mostOwnReadings = Room.readingsOfOneSecond(Math.max(room.openReadings(), cursor.mostOpenReadings));
+        cursor.mostOwnReadings = Room.readingsOfOneSecond(
+                Math.max(room.openReadings(), cursor.mostOpenReadings),
+                store.isPlacing() ? store.keys().size() : 0);
         cursor.mayBeRefused = !dated && refusals.hasRowsOf(slide);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }

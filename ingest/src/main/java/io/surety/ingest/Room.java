@@ -9,7 +9,7 @@ import io.surety.protocol.bytes.ByteWriter;
  * rows.
  *
  * @param keys in the units of the key table's weight, where a long text counts as several keys
- * @param openReadings packed readings and the open seconds themselves count as some
+ * @param openReadings in listed readings. Tiles, packed pages and the open seconds themselves count as some.
  * @param openSeconds how many may have readings. It bounds what one entry adds: see {@link #withMoreSeconds}
  * @param spillRoom the open readings that the smallest replica could hold, counting one that has yet to arrive. It only
  *     says when they are packed and spilled, and refuses none.
@@ -18,11 +18,14 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     /** What the formats allow. */
     public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
-    /** About what a key takes at most in its partition, and again in a task's keyed operators. */
-    private static final int BYTES_PER_KEY = 120;
+    /** The unit in which the key table weighs texts. */
+    private static final int BYTES_PER_TEXT_KEY = 120;
 
-    /** A flood of new keys is refused before it stops so many tasks. More tasks than that take no keys from ingest. */
-    private static final int TASKS_IN_A_KEYS_PRICE = 2;
+    /** Up to four slots of the hash table, and its rhythm. */
+    private static final int BYTES_OF_ANY_KEY = 16 + 19;
+
+    /** A part of a key, its newest time or its newest sequence, in an array that has just grown. */
+    private static final int BYTES_PER_KEYS_NUMBER = 10;
 
     /** A snapshot copies them. */
     private static final int PACKED_COPIES = 2;
@@ -77,6 +80,11 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
         return Math.ceilDiv(Math.max(0, seconds - FREE_SECONDS) * bytesPerSecond(schema), bytesPerOpenReading(schema));
     }
 
+    /** How many open readings some tiles count as. A snapshot or a close copies them, at about half their size. */
+    static long weightOfPlaced(StreamSchema schema, long bytes) {
+        return Math.ceilDiv(bytes + bytes / 2, bytesPerOpenReading(schema));
+    }
+
     /** How many open readings some packed ones count as. */
     static long weightOfPacked(StreamSchema schema, long bytes) {
         return Math.ceilDiv(PACKED_COPIES * bytes, bytesPerOpenReading(schema));
@@ -84,8 +92,8 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
 
     /** Shares some heap between keys and open readings. Keys last for hours, so they leave readings a quarter at least. */
     public static Room within(StreamSchema schema, long heapBytes, int presentKeys, long mostKeys) {
-        long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * BYTES_PER_KEY);
-        long keys = Math.min(mostKeys, heapBytes * 3 / 4 / BYTES_PER_KEY);
+        long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * bytesPerKey(schema));
+        long keys = Math.min(mostKeys, heapBytes * 3 / 4 / bytesPerKey(schema));
         long readings = forReadings / bytesPerOpenReading(schema);
         return new Room(
                 (int) Math.min(MOST.keys, keys), (int) Math.min(MOST.openReadings, readings), MOST.openSeconds, (int)
@@ -94,12 +102,15 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
 
     /** The heap that {@link #within} allows for so many keys and open readings. */
     static long bytesOf(StreamSchema schema, int keys, long openReadings) {
-        return (long) keys * BYTES_PER_KEY + openReadings * bytesPerOpenReading(schema);
+        return (long) keys * bytesPerKey(schema) + openReadings * bytesPerOpenReading(schema);
     }
 
-    /** What a key counts as, on a stream with so many keyed tasks. */
-    public static int bytesPerKey(int keyedTasks) {
-        return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));
+    /** The most that a key takes in its partition. */
+    public static int bytesPerKey(StreamSchema schema) {
+        int numbers = schema.keyColumns().size() + (schema.sequenceColumn() < 0 ? 1 : 2);
+        return schema.textColumns().length > 0
+                ? BYTES_PER_TEXT_KEY
+                : BYTES_OF_ANY_KEY + BYTES_PER_KEYS_NUMBER * numbers;
     }
 
     /** The size that spilling goes by. */
@@ -116,13 +127,17 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
         return weight > Math.min(spillRoom / 4 * 3, openReadings / 8 * 7);
     }
 
-    /** A second is sealed, counted and searched whole, which takes several times its own size. */
-    static long readingsOfOneSecond(long openReadings) {
-        return openReadings / 4;
+    /**
+     * A second is sealed, counted and searched whole, which takes several times its own size. For one reading of each key
+     * that is less than the keys hold, so a large fleet may have more.
+     */
+    static long readingsOfOneSecond(long openReadings, int keys) {
+        long quarter = openReadings / 4;
+        return Math.max(quarter, Math.min(MOST.openReadings / 4, quarter + Math.min(keys, 2 * quarter)));
     }
 
     /**
-     * A stamp, an index entry and a long for each other column, in arrays that may be half empty. A quarter of the
+     * The price of a listed reading: a stamp, an index entry and a long for each other column, in arrays that may be half empty. A quarter of the
      * readings may also be being sealed and counted.
      */
     public static int bytesPerOpenReading(StreamSchema schema) {

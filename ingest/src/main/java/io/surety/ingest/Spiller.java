@@ -15,6 +15,9 @@ final class Spiller {
     /** This keeps the loop for some milliseconds. */
     private static final int MOST_PACKED_A_STEP = 1 << 19;
 
+    /** However cheap their tiles are, one snapshot writes all loose readings, and one entry may close them all. */
+    private static final int MOST_LOOSE = 1 << 25;
+
     private final BlockStore store;
     private final Spills spills;
     private final Judge judge;
@@ -40,7 +43,7 @@ final class Spiller {
         }
     }
 
-    /** One step of each kind that the room calls for. With under a quarter of it taken, that is none. */
+    /** One step of each kind that the room calls for. */
     void makeRoom(Room room) {
         if (wantsPacking(room, false)) {
             pack(false);
@@ -81,7 +84,8 @@ final class Spiller {
 
     /** Tight packing makes small pages, each of which costs heap even on disk, so it takes more to call for it. */
     private boolean wantsPacking(Room room, boolean tight) {
-        return room.isCrowdedBy(judge.usedRoom()) && store.packableRows(tight) > room.least() / (tight ? 8 : 32);
+        boolean crowded = room.isCrowdedBy(judge.usedRoom()) || store.looseRows() > MOST_LOOSE;
+        return crowded && store.packableRows(tight) > room.least() / (tight ? 8 : 32);
     }
 
     /** Once the room is filling, and the pages are worth a write. */

@@ -163,7 +163,7 @@ class SparseSecondsTest implements Partition.Listener {
         return (Ruling.Judged) results.byCommand().getFirst();
     }
 
-    private static long liveBytes() {
+    static long liveBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getCollectionUsage() != null)

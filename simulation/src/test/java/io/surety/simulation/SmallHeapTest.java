@@ -92,12 +92,12 @@ class SmallHeapTest {
     @ValueSource(ints = {80, 110})
     void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn(int seconds) {
         restartAllWithHeap(48 << 20);
-        createMeters("");
+        createMeters("ahead: 30s");
         addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
         addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
-        for (int second = 0; second < seconds; second++) {
-            // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
-            advanceTo(Math.max(0, second - 9));
+        for (int second = 0; second < seconds + 17; second++) {
+            // 28 seconds are open, which is more of the budget than ingest is sure of from the start.
+            advanceTo(Math.max(0, second - 26));
             assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);
             live.simulation.runFor(250);
         }

@@ -237,7 +237,7 @@ final class ClusterContext implements PartitionContext {
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
                 .toList();
-        bytesPerKey = Room.bytesPerKey(keyed.size());
+        bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);
         // A replica whose operators lag, or start from a checkpoint, holds blocks past the floor, whose key ids should
         // still
         // be good. Half a window behind, it does better to start afresh.

@@ -35,7 +35,7 @@ public final class PartitionHeap {
     private static final int TIMES_FREE = 4;
 
     /** Keys are counted with what their tasks will need. They may take this share of the budget. */
-    private static final double KEYS_SHARE = 0.6;
+    private static final double KEYS_SHARE = 0.7;
 
     /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
     private static final double FLOOR_SHARE = 0.1;

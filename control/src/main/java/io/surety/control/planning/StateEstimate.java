@@ -61,9 +61,9 @@ public final class StateEstimate {
     /** How many keys there are is not declared anywhere, so their cost is given by the hundred thousand. */
     private void addOpenReadings() {
         long seconds = Math.ceilDiv(schema.latenessMs(), 1000) + 1;
-        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: "
+        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: up to "
                 + size(rate * seconds * Room.bytesPerOpenReading(schema)) + " of heap, and "
-                + size((double) KEYS * Room.bytesPerKey(0)) + " for each " + KEYS + " keys");
+                + size((double) KEYS * Room.bytesPerKey(schema)) + " for each " + KEYS + " keys");
     }
 
     private void addCounts(GlobalWindow window) {

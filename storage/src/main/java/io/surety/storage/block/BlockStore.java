@@ -243,6 +243,29 @@ public final class BlockStore implements BlockSource {
         return sumThrough(slide, SlideReadings::looseRows);
     }
 
+    /** The loose ones that are in no tile. */
+    public long listedRows() {
+        return totals.settled().listedRows;
+    }
+
+    public long listedRowsThrough(long slide) {
+        return sumThrough(slide, SlideReadings::listedRows);
+    }
+
+    /** The heap that the open tiles take, which is the same at every replica. */
+    public long placedBytes() {
+        return totals.settled().placedBytes;
+    }
+
+    public long placedBytesThrough(long slide) {
+        return sumThrough(slide, SlideReadings::placedBytes);
+    }
+
+    /** The most that a tile takes, all of which its first reading may need. */
+    public long mostBytesOfTile() {
+        return PlacedRows.mostBytesOfTile(layout);
+    }
+
     /** The heap that the packed ones take, which is the same at every replica. */
     public long packedBytes() {
         return totals.settled().packedBytes;

@@ -204,7 +204,7 @@ public final class HashKeyTable implements KeyTable {
 
     private int newId() {
         if (idLimit == newestMs.length) {
-            resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
+            resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 4)));
         }
         return idLimit++;
     }

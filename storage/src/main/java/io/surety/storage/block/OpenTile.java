@@ -7,20 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A place for one reading of each of 1,024 keys. A number is its low half, with its sign, plus its high half shifted, and
- * each half of a column exists only once something needs it. The places of absent keys may hold anything.
+ * each half of a column exists only once a reading needs it. So its size depends on its readings alone.
  */
 final class OpenTile {
-    private static final int OBJECT_BYTES = 224;
+    static final long HALF_BYTES = HeapSize.ofArray(Tiles.KEYS, Integer.BYTES);
+    private static final int OBJECT_BYTES = 208;
 
     final long[] present = new long[Tiles.WORDS];
     private final int[] @Nullable [] lows;
     private final int[] @Nullable [] highs;
-    private int halves;
+    private final PlacedRows owner;
 
     /** Whether any column has a high half. */
     private boolean wide;
 
-    OpenTile(int columns) {
+    OpenTile(int columns, PlacedRows owner) {
+        this.owner = owner;
         lows = new int[columns][];
         highs = new int[columns][];
     }
@@ -102,16 +104,16 @@ final class OpenTile {
         }
     }
 
-    long heapBytes() {
-        return OBJECT_BYTES + halves * HeapSize.ofArray(Tiles.KEYS, Integer.BYTES);
+    /** Without its halves. */
+    static long bareBytes(int columns) {
+        return OBJECT_BYTES + 2L * HeapSize.REFERENCE * columns;
     }
 
     private int[] half(int[] @Nullable [] ofColumns, int position) {
         int[] half = ofColumns[position];
         if (half == null) {
-            half = new int[Tiles.KEYS];
+            half = owner.newHalf();
             ofColumns[position] = half;
-            halves++;
         }
         return half;
     }

@@ -14,6 +14,8 @@ final class OpenTotals {
     final LongSortedSet packable = new LongAVLTreeSet();
 
     long looseRows;
+    long listedRows;
+    long placedBytes;
     long packableRows;
     long tightlyPackableRows;
     long packedBytes;
@@ -46,6 +48,8 @@ final class OpenTotals {
 
     private void count(SlideReadings readings, long sign) {
         looseRows += sign * readings.looseRows();
+        listedRows += sign * readings.listedRows();
+        placedBytes += sign * readings.placedBytes();
         packableRows += sign * readings.packableRows(false);
         tightlyPackableRows += sign * readings.packableRows(true);
         packedBytes += sign * readings.packedBytes();

@@ -6,8 +6,10 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,20 @@ import org.jspecify.annotations.Nullable;
 final class PlacedRows {
     private static final OpenTile[] NONE = {};
 
+    /** A reference in an array that has room to grow. */
+    private static final int SLOT_BYTES = HeapSize.REFERENCE * 3 / 2;
+
     private final BlockColumns layout;
+    private final Spares spares;
+    private final List<int[]> halves = new ArrayList<>();
     private @Nullable OpenTile[] byNumber = NONE;
+    private int numberLimit;
     private int tiles;
     private int size;
 
-    PlacedRows(BlockColumns layout) {
+    PlacedRows(BlockColumns layout, Spares spares) {
         this.layout = layout;
+        this.spares = spares;
     }
 
     int size() {
@@ -35,7 +44,7 @@ final class PlacedRows {
 
     /** Every tile's number is below this. */
     int numberLimit() {
-        return byNumber.length;
+        return numberLimit;
     }
 
     @Nullable
@@ -43,14 +52,25 @@ final class PlacedRows {
         return number < byNumber.length ? byNumber[number] : null;
     }
 
-    OpenTile open(int number, Spares spares) {
+    OpenTile open(int number) {
         if (number >= byNumber.length) {
             byNumber = Arrays.copyOf(byNumber, number + number / 4 + 1);
         }
-        OpenTile tile = spares.takeTile(layout);
+        OpenTile tile = new OpenTile(layout.count(), this);
+        numberLimit = Math.max(numberLimit, number + 1);
         byNumber[number] = tile;
         tiles++;
         return tile;
+    }
+
+    /** All zeros, for one of its tiles. */
+    int[] newHalf() {
+        halves.add(spares.takeHalf());
+        return halves.getLast();
+    }
+
+    List<int[]> halves() {
+        return halves;
     }
 
     /** Takes the places of up to 64 rows where those exist and are free, and returns a bit for each that got its own. */
@@ -150,7 +170,7 @@ final class PlacedRows {
         }
     }
 
-    void forEachTile(ObjIntConsumer<OpenTile> tileAndNumber) {
+    private void forEachTile(ObjIntConsumer<OpenTile> tileAndNumber) {
         for (int number = 0; number < byNumber.length; number++) {
             OpenTile tile = byNumber[number];
             if (tile != null) {
@@ -159,12 +179,20 @@ final class PlacedRows {
         }
     }
 
+    /** The same for the same readings, however they came here. */
     long heapBytes() {
-        long bytes = (long) HeapSize.REFERENCE * byNumber.length;
-        for (OpenTile tile : byNumber) {
-            bytes += tile == null ? 0 : tile.heapBytes();
-        }
-        return bytes;
+        return bytesOf(layout, numberLimit, tiles, halves.size());
+    }
+
+    /** The most that one reading adds to {@link #heapBytes}, apart from the table of tiles. */
+    static long mostBytesOfTile(BlockColumns layout) {
+        return bytesOf(layout, 0, 1, 2 * layout.count());
+    }
+
+    private static long bytesOf(BlockColumns layout, long numbers, int tiles, int halves) {
+        return SLOT_BYTES * numbers
+                + tiles * OpenTile.bareBytes(layout.count())
+                + halves * (SLOT_BYTES + OpenTile.HALF_BYTES);
     }
 
     void write(ByteWriter out) {
@@ -186,14 +214,14 @@ final class PlacedRows {
 
     static PlacedRows read(BlockColumns layout, ByteReader in, Spares spares) {
         int count = in.getCount(in.remaining());
-        return count == 0 ? spares.nonePlaced : new PlacedRows(layout).readTiles(in, count, spares);
+        return count == 0 ? spares.nonePlaced : new PlacedRows(layout, spares).readTiles(in, count);
     }
 
-    private PlacedRows readTiles(ByteReader in, int count, Spares spares) {
+    private PlacedRows readTiles(ByteReader in, int count) {
         TileColumn codec = new TileColumn();
         long[] values = new long[Tiles.KEYS];
         for (int left = count; left > 0; left--) {
-            OpenTile tile = open(in.getCount(HashKeyTable.MAX_KEYS / Tiles.KEYS), spares);
+            OpenTile tile = open(in.getCount(HashKeyTable.MAX_KEYS / Tiles.KEYS));
             codec.read(in, tile.present, Tiles.WORDS);
             int[] places = BitSet.valueOf(tile.present).stream().toArray();
             for (int position = 0; position < layout.count(); position++) {

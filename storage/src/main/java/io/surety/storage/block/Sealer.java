@@ -44,12 +44,12 @@ final class Sealer {
     private OpenTile tile;
     private long[] values;
 
-    private Sealer(BlockColumns layout, ListedRows listed, int rows, Buffers buffers) {
+    private Sealer(BlockColumns layout, PlacedRows placed, ListedRows listed, Buffers buffers) {
         this.layout = layout;
         this.listed = listed;
         stamps = listed.stamps();
-        out = Scratch.writer(buffers, 256 + 2 * rows);
-        empty = new OpenTile(layout.count());
+        out = Scratch.writer(buffers, 256 + 2 * (placed.size() + listed.size()));
+        empty = new OpenTile(layout.count(), placed);
         tile = empty;
         Memory memory = buffers.of(Memory.class, Memory::new);
         values = memory.values;
@@ -57,7 +57,7 @@ final class Sealer {
     }
 
     static byte[] seal(BlockColumns layout, PlacedRows placed, ListedRows listed, Buffers buffers) {
-        return new Sealer(layout, listed, placed.size() + listed.size(), buffers).write(placed);
+        return new Sealer(layout, placed, listed, buffers).write(placed);
     }
 
     private byte[] write(PlacedRows placed) {

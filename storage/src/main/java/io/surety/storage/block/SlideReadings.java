@@ -66,6 +66,15 @@ public final class SlideReadings {
         return placed.size() + listed.size();
     }
 
+    public int listedRows() {
+        return listed.size();
+    }
+
+    /** The heap that its tiles take, which is the same at every replica. */
+    public long placedBytes() {
+        return placed.heapBytes();
+    }
+
     long slide() {
         return slide;
     }
@@ -174,9 +183,9 @@ public final class SlideReadings {
             return tile;
         }
         if (placed.tiles() == 0) {
-            placed = new PlacedRows(layout);
+            placed = new PlacedRows(layout, spares);
         }
-        return placed.open(number, spares);
+        return placed.open(number);
     }
 
     /** DUPLICATE or CONFLICT if the readings that are not packed hold the identity of a row, otherwise null. */

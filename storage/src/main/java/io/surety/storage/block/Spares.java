@@ -5,16 +5,15 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * What a store's open slides share. The tiles of closed slides are kept for the next ones: an open slide lives for seconds,
- * so fresh tiles would each be copied by the garbage collector, and then be left as garbage in its old generation.
+ * What a store's open slides share. The arrays of closed slides are kept for the next ones: an open slide lives for seconds,
+ * so fresh ones would each be copied by the garbage collector, and then be left as garbage in its old generation.
  */
 final class Spares {
-    /** Tiles that have lain unused for so many closes are given up. A manual clock closes several slides at once. */
+    /** Arrays that have lain unused for so many closes are given up. A manual clock closes several slides at once. */
     private static final int MOST_IDLE_CLOSES = 32;
 
-    private final Deque<OpenTile> tiles = new ArrayDeque<>();
-    private long tileBytes;
-    private int idleTiles;
+    private final Deque<int[]> halves = new ArrayDeque<>();
+    private int idleHalves;
     private int closes;
 
     // Days of seconds may be open, so those with no rows of a kind share these. Nothing is added to them.
@@ -25,41 +24,37 @@ final class Spares {
     boolean placing = true;
 
     Spares(BlockColumns layout) {
-        nonePlaced = new PlacedRows(layout);
+        nonePlaced = new PlacedRows(layout, this);
         noneListed = new ListedRows(layout);
     }
 
     void takeOver(PlacedRows closed) {
         if (++closes % MOST_IDLE_CLOSES == 0) {
-            for (; idleTiles > 0; idleTiles--) {
-                tileBytes -= tiles.removeFirst().heapBytes();
+            for (; idleHalves > 0; idleHalves--) {
+                halves.removeFirst();
             }
-            idleTiles = tiles.size();
+            idleHalves = halves.size();
         }
-        closed.forEachTile((tile, _) -> {
-            Arrays.fill(tile.present, 0);
-            tileBytes += tile.heapBytes();
-            tiles.add(tile);
-        });
+        halves.addAll(closed.halves());
     }
 
-    OpenTile takeTile(BlockColumns layout) {
-        OpenTile tile = tiles.pollLast();
-        if (tile == null) {
-            return new OpenTile(layout.count());
+    /** All zeros. */
+    int[] takeHalf() {
+        int[] half = halves.pollLast();
+        if (half == null) {
+            return new int[Tiles.KEYS];
         }
-        tileBytes -= tile.heapBytes();
-        idleTiles = Math.min(idleTiles, tiles.size());
-        return tile;
+        idleHalves = Math.min(idleHalves, halves.size());
+        Arrays.fill(half, 0);
+        return half;
     }
 
     long heapBytes() {
-        return tileBytes;
+        return halves.size() * OpenTile.HALF_BYTES;
     }
 
     void clear() {
-        tiles.clear();
-        tileBytes = 0;
-        idleTiles = 0;
+        halves.clear();
+        idleHalves = 0;
     }
 }
