@@ -309,7 +309,7 @@ final class Judge {
         }
         if (readings == null) {
             readings = store.openOrStart(slide);
-            cursor.readings = readings;
+            point(cursor, readings);
             weighSeconds();
         }
         keys.noteReading(id, timeMs, batch.sequenceOf(row));
@@ -446,11 +446,19 @@ final class Judge {
         return openForLoan || timetable.isInDoubt(slide, clockMs) ? Finding.ELSEWHERE : null;
     }
 
+    private void point(Cursor cursor, @Nullable SlideReadings readings) {
+        cursor.readings = readings;
+        if (readings != null) {
+            SlideReadings before = store.open(cursor.slide - 1);
+            readings.expect(before == null ? 0 : before.looseRows());
+        }
+    }
+
     private void aim(Cursor cursor, long slide) {
         holds.touching(slide);
         cursor.batchNumber = batchNumber;
         cursor.slide = slide;
-        cursor.readings = store.open(slide);
+        point(cursor, store.open(slide));
         cursor.tooLate = tooLate(slide);
         long forReadings = room.openReadings() - weightOfAccounts();
         cursor.mostOpenReadings = version >= Formats.ANY_SPILLS

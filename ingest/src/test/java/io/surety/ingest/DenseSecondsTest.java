@@ -111,6 +111,20 @@ class DenseSecondsTest implements Partition.Listener {
                 .isBetween(0L, 2 * machine.store().mostBytesOfTile());
     }
 
+    @Test
+    void shuffledRowsAreAllPlacedAfterAFullSecond() {
+        PartitionMachine machine = machine();
+        assertThat(apply(machine, entryOf(machine, batchOf(0, KEYS, row -> row, _ -> 1))))
+                .isEmpty();
+        for (long from = 0; from < KEYS; from += 1000) {
+            long first = from;
+            ReadingBatch batch = batchOf(1000, 1000, row -> (first + row) * 7_919 % KEYS, _ -> 1);
+            assertThat(apply(machine, entryOf(machine, batch))).isEmpty();
+        }
+
+        assertThat(machine.store().listedRows()).isEqualTo(machine.store().listedRowsThrough(1));
+    }
+
     /** A sixth of ten million plugs, in what a node with 4 GB allows it beside the main job's tasks. */
     @Test
     void aLargeFleetIsNeitherRefusedNorPacked() {

@@ -18,9 +18,6 @@ final class OpenTile {
     private final int[] @Nullable [] highs;
     private final PlacedRows owner;
 
-    /** Whether any column has a high half. */
-    private boolean wide;
-
     OpenTile(int columns, PlacedRows owner) {
         this.owner = owner;
         lows = new int[columns][];
@@ -57,21 +54,19 @@ final class OpenTile {
         return (low == null ? 0 : low[place]) + (high == null ? 0 : (long) high[place] << Integer.SIZE);
     }
 
+    /** A place is set once, and is 0 until then. */
     void set(int position, int place, long value) {
         int[] low = lows[position];
-        if (wide || value != (low == null ? 0 : (int) value)) {
-            setHalves(position, place, value);
-        } else if (low != null) {
+        if (low != null && value == (int) value) {
             low[place] = (int) value;
+        } else if (value != 0) {
+            setHalves(position, place, value);
         }
     }
 
     private void setHalves(int position, int place, long value) {
-        wide |= value != (int) value;
-        if (lows[position] != null || value != 0) {
-            half(lows, position)[place] = (int) value;
-        }
-        if (highs[position] != null || value != (int) value) {
+        half(lows, position)[place] = (int) value;
+        if (value != (int) value) {
             half(highs, position)[place] = (int) ((value - (int) value) >> Integer.SIZE);
         }
     }
@@ -82,7 +77,7 @@ final class OpenTile {
             return;
         }
         boolean fit = Kernels.best().narrow(values, from, to, base, half(lows, position), firstPlace);
-        for (int i = fit && highs[position] == null ? to : from; i < to; i++) {
+        for (int i = fit ? to : from; i < to; i++) {
             set(position, firstPlace + i - from, values[i] - base);
         }
     }

@@ -73,41 +73,42 @@ final class PlacedRows {
         return halves;
     }
 
-    /** Takes the places of up to 64 rows where those exist and are free, and returns a bit for each that got its own. */
-    long claimAll(int[] keyIds, int from, int to) {
-        long claimed = 0;
+    /** Takes the places of rows for as long as those exist and are free, and returns the first row that got none. */
+    int claimWhileFree(int[] keyIds, int from, int to) {
         for (int row = from; row < to; row++) {
             OpenTile tile = tile(keyIds[row] >>> BlockFormat.KEY_BITS);
-            if (tile != null && tile.claim(keyIds[row] & (Tiles.KEYS - 1))) {
-                claimed |= 1L << (row - from);
+            if (tile == null || !tile.claim(keyIds[row] & (Tiles.KEYS - 1))) {
+                return row;
             }
         }
-        return claimed;
+        return to;
     }
 
-    /** Fills a place that has been taken. */
-    void put(int keyId, long[][] columns, int row, long startMs) {
+    /** Fills the places that rows [from, to) have taken. */
+    void put(int[] keyIds, long[][] columns, int from, int to, long startMs) {
         for (int position = 0; position < columns.length; position++) {
-            set(position, keyId, columns[position][row] - baseOf(position, startMs));
+            putColumn(position, keyIds, columns[position], from, to, baseOf(position, startMs));
+        }
+        size += to - from;
+    }
+
+    /** The same for one row. */
+    void put(OpenTile tile, int place, long[][] columns, int row, long startMs) {
+        for (int position = 0; position < columns.length; position++) {
+            tile.set(position, place, columns[position][row] - baseOf(position, startMs));
         }
         size++;
     }
 
-    /** The same for the rows from one on that have a bit. */
-    void putAll(int[] keyIds, long[][] columns, int from, long rows, long startMs) {
-        for (int position = 0; position < columns.length; position++) {
-            long[] column = columns[position];
-            long base = baseOf(position, startMs);
-            for (long left = rows; left != 0; left &= left - 1) {
-                int row = from + Long.numberOfTrailingZeros(left);
-                set(position, keyIds[row], column[row] - base);
-            }
+    private void putColumn(int position, int[] keyIds, long[] column, int from, int to, long base) {
+        int first = from;
+        while (first < to && column[first] == base) {
+            first++;
         }
-        size += Long.bitCount(rows);
-    }
-
-    private void set(int position, int keyId, long value) {
-        Objects.requireNonNull(byNumber[keyId >>> BlockFormat.KEY_BITS]).set(position, keyId & (Tiles.KEYS - 1), value);
+        for (int row = first; row < to; row++) {
+            Objects.requireNonNull(byNumber[keyIds[row] >>> BlockFormat.KEY_BITS])
+                    .set(position, keyIds[row] & (Tiles.KEYS - 1), column[row] - base);
+        }
     }
 
     private long baseOf(int position, long startMs) {

@@ -4,7 +4,6 @@ import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
-import io.surety.protocol.bytes.BitLoops;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
@@ -34,6 +33,7 @@ public final class SlideReadings {
     private final PackedRows packed = new PackedRows();
     private PlacedRows placed;
     private ListedRows listed;
+    private int expectedRows;
 
     /** What it was last sealed into, if it has not changed since. */
     private @Nullable Block sealed;
@@ -62,7 +62,7 @@ public final class SlideReadings {
         return bits;
     }
 
-    int looseRows() {
+    public int looseRows() {
         return placed.size() + listed.size();
     }
 
@@ -116,13 +116,18 @@ public final class SlideReadings {
                 + (sealed == null ? 0 : HeapSize.of(sealed.bytes()));
     }
 
+    /**
+     * Lets it open tiles as if it had so many readings already, unless it has been packed. Rows that come in no order would
+     * otherwise be listed until it had. A snapshot does not keep this, so it must be said again for each batch.
+     */
+    public void expect(int rows) {
+        expectedRows = packed.rows() == 0 ? rows : 0;
+    }
+
     /** Adds a row of this slide whose identity is new. */
     public void add(int keyId, ReadingBatch batch, int row) {
         changing();
-        long[][] columns = layout.arraysOf(batch);
-        if (claimOrList(keyId, columns, row, looseRows() + 1)) {
-            placed.put(keyId, columns, row, BlockColumns.startMs(slide));
-        }
+        placeOrList(keyId, layout.arraysOf(batch), row, looseRows() + 1);
     }
 
     /** Like {@link #add}, for rows [from, to). */
@@ -141,14 +146,17 @@ public final class SlideReadings {
         }
     }
 
-    /** At most 64 rows. Each step is a short loop, so that their cache misses overlap. */
+    /** Each step is a short loop, so that the rows' cache misses overlap. */
     private void addScattered(int[] keyIds, long[][] columns, int from, int to, int looseAfter) {
-        long claimed = placed.claimAll(keyIds, from, to);
-        for (long left = ~claimed & BitLoops.maskOf(to - from); left != 0; left &= left - 1) {
-            int row = from + Long.numberOfTrailingZeros(left);
-            claimed |= claimOrList(keyIds[row], columns, row, looseAfter) ? Long.lowestOneBit(left) : 0;
+        for (int row = from, end; row < to; row = end + 1) {
+            end = placed.claimWhileFree(keyIds, row, to);
+            if (end > row) {
+                placed.put(keyIds, columns, row, end, BlockColumns.startMs(slide));
+            }
+            if (end < to) {
+                placeOrList(keyIds[end], columns, end, looseAfter);
+            }
         }
-        placed.putAll(keyIds, columns, from, claimed, BlockColumns.startMs(slide));
     }
 
     /** The end of up to so many consecutive ids from a row on, or that row if few seem to follow. */
@@ -159,11 +167,11 @@ public final class SlideReadings {
                 : from;
     }
 
-    /** Says whether a row has got its key's place, which the caller fills. */
-    private boolean claimOrList(int keyId, long[][] columns, int row, int looseAfter) {
+    private void placeOrList(int keyId, long[][] columns, int row, int looseAfter) {
         OpenTile tile = tileFor(keyId, looseAfter);
         if (tile != null && tile.claim(keyId % Tiles.KEYS)) {
-            return true;
+            placed.put(tile, keyId % Tiles.KEYS, columns, row, BlockColumns.startMs(slide));
+            return;
         }
         if (listed.size() == 0) {
             listed = new ListedRows(layout);
@@ -172,14 +180,15 @@ public final class SlideReadings {
                 ListedRows.stampOf(keyId, columns[layout.timePosition()][row] - BlockColumns.startMs(slide)),
                 columns,
                 row);
-        return false;
     }
 
     private @Nullable OpenTile tileFor(int keyId, int looseAfter) {
         int number = keyId >>> BlockFormat.KEY_BITS;
         OpenTile tile = placed.tile(number);
         // The number counts too, for the table of tiles.
-        if (tile != null || !spares.placing || looseAfter < (placed.tiles() + 1) * ROWS_A_TILE + number) {
+        if (tile != null
+                || !spares.placing
+                || Math.max(looseAfter, expectedRows) < (placed.tiles() + 1) * ROWS_A_TILE + number) {
             return tile;
         }
         if (placed.tiles() == 0) {
