@@ -186,8 +186,17 @@ final class Judge {
                     .toArray();
             table.add(numbered.select(saved, keys), store.floor());
         }
-        long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
-        return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
+        return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastOpenSlide());
+    }
+
+    private long lastOpenSlide() {
+        for (int row = batch.size() - 1; row >= 0; row--) {
+            long slide = StreamSchema.slideOf(timeOf(row));
+            if (slide > store.closedThrough()) {
+                return slide;
+            }
+        }
+        return Long.MIN_VALUE;
     }
 
     /** The open readings, and as many more as their seconds and the remembered refusals count as. */

@@ -36,7 +36,7 @@ sealed interface Ruling {
      *
      * @param rows their numbers in the batch, ascending
      * @param unsaved a copy of them
-     * @param lastSlide the slide of the batch's last row, as a hint of where the traffic is
+     * @param lastSlide the slide of the batch's last row that is not late, as a hint of where the traffic is
      */
     record Judged(int[] rows, List<Finding> findings, ReadingBatch unsaved, long clockMs, long lastSlide)
             implements Ruling {}

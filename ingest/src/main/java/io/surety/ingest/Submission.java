@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * One client's batch at the leader, until every row has its verdict. Rows that are on time go through the log, and again
- * if they must wait for a loan. Late rows never do, since they change nothing.
+ * if they must wait for a loan. Late rows change nothing, and so are taken out unless they are few.
  */
 final class Submission {
     /** What all the submissions of a partition share. */
@@ -40,6 +40,9 @@ final class Submission {
                             loop, machine, proposer, borrower, checks, new Details(machine.spec(), machine.timing()));
         }
     }
+
+    /** With fewer late rows than one in so many, taking them out costs more than the replicas spend passing over them. */
+    private static final int ROWS_TO_A_LATE_ONE = 32;
 
     private record Deferred(ReadingBatch readings, int[] requestRows) {}
 
@@ -112,9 +115,10 @@ final class Submission {
         ReadingBatch readings = sent.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
-        if (earliest(timesMs, readings.size()) < openFromMs && desk.checks.allValid(readings)) {
-            IntArrayList lateRows = new IntArrayList(readings.size());
-            IntArrayList openRows = new IntArrayList();
+        int lateCount = countBefore(openFromMs, timesMs, readings.size());
+        if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(readings)) {
+            IntArrayList lateRows = new IntArrayList(lateCount);
+            IntArrayList openRows = new IntArrayList(readings.size() - lateCount);
             for (int row = 0; row < readings.size(); row++) {
                 (timesMs[row] < openFromMs ? lateRows : openRows).add(row);
             }
@@ -163,12 +167,12 @@ final class Submission {
                 .load(batch);
     }
 
-    private static long earliest(long[] timesMs, int rows) {
-        long earliestMs = Long.MAX_VALUE;
+    private static int countBefore(long limitMs, long[] timesMs, int rows) {
+        int count = 0;
         for (int row = 0; row < rows; row++) {
-            earliestMs = Math.min(earliestMs, timesMs[row]);
+            count += timesMs[row] < limitMs ? 1 : 0;
         }
-        return earliestMs;
+        return count;
     }
 
     private void ruled(Object ruling) {

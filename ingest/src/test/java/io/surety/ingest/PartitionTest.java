@@ -120,6 +120,28 @@ class PartitionTest {
     }
 
     @Test
+    void aFewLateRowsAmongManyGetTheSameVerdicts() {
+        stream.send(plugs(new long[] {now, 1, 1, 5}, new long[] {now + 1000, 1, 1, 5}));
+        stream.advance(6000);
+        // The second slide is due, and only this batch's entry closes it.
+        stream.manualClockMs += 1000;
+        ReadingBatch late = plugs(
+                new long[] {now + 1000, 1, 1, 6},
+                new long[] {now, 1, 1, 5},
+                new long[] {now + 1001, 1, 1, 5},
+                new long[] {now, -1, 1, 5});
+        ReadingBatch batch = fleet(now + 7000, 3000);
+        IntStream.range(0, late.size()).forEach(row -> batch.addRow(late, row));
+
+        Verdicts verdicts = stream.send(batch);
+
+        assertThat(verdicts.count(Verdict.SAVED)).isEqualTo(3000);
+        assertThat(IntStream.range(3000, 3004).mapToObj(verdicts::of))
+                .containsExactly(Verdict.CONFLICT, Verdict.DUPLICATE, Verdict.LATE, Verdict.LATE);
+        Replay.check(stream, 0);
+    }
+
+    @Test
     void aClosedSlideAnswersAlikeHoweverOftenItIsSearched() {
         stream.send(fleet(now + 7, 3000));
         stream.advance(7000);
