@@ -81,3 +81,24 @@ encoded and decoded again at the leader, and scattered rows cost 10 to place. A 
 decodes each key to a string and then compares it.
 
 What tiles are charged against the heap has [its own entry](price-of-a-reading.md).
+
+## Small changes that gave nothing
+
+In-process, in ns of thread CPU time a reading, alternately, on a very busy machine. Counts and medians had the same digest in every run. None of these was kept.
+
+| change | before | after |
+| --- | --- | --- |
+| No streams and no hash of the schema for each batch (`0703be97`): judging | 7.5, 6.7, 5.1 | 6.5, 6.3, 6.3 |
+| No call inside the counting loop (`fc4ed57d`): counting | 4.6, 5.0 | 5.1, 5.2 |
+| A kernel also picks out the large values first (`4069a0e7`): counting | 4.6, 5.0 | 4.3, 5.0 |
+
+**The size of a partition matters more.** With six of them:
+
+| plugs | judging | close | counting | merging | two windows |
+| --- | --- | --- | --- | --- | --- |
+| 400,000 | 5-7 | 7-8 | 4.6-5.0 | 2.2-2.3 | 4.7-5.2 |
+| 2 million, one run | 4.1 | 6.3 | | | |
+| 4 million | | | 3.9-4.2 | 0.4-0.5 | 1.0-1.2 |
+
+So sparse count sections cost a large fleet under 1.5 ns, and letting them wait was not built. Such a fleet is at about 16 here against the goal of 12, and 400,000 plugs at about 25.
+A quarter of that close is the simulated disk. The largest parts left are the counters' random increments, and the five passes that sealing makes over a tile after widening it to longs.
