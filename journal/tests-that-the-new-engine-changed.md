@@ -39,6 +39,7 @@ So list the test methods that each commit removes, and do not read only the sum.
 | `KeyedOperatorsTest`, `RandomQueriesTest`, `ContentTarget`, `KernelsTest` | Stricter. |
 | `remove-safeguards` | One edit follows the new judge. The text that each edit replaces still exists. |
 | `LoadingSourceTest`, in `59c9e171` | Its first case now lowers the load, as the second did. Higher priorities had filled the nodes, so the lowest was owed nothing, and most seeds failed. It has three seeds for one, and needs over 15 slides of progress for 5. |
+| `SmallHeapTest`'s median of too many values, with [the new prices](price-of-a-reading.md) | As strict. It needs open seconds that are charged more than ingest is sure of, and now takes 28 for the 11 that were. The clock ends at the same second, so the tree is the same size, and every assertion is unchanged. It asserts that 17 more batches are saved. |
 
 ## Earlier fixes
 
