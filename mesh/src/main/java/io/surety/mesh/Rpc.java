@@ -101,7 +101,7 @@ public final class Rpc {
         return askInTurn(nearestFirst(replicas), patienceMs, method, request);
     }
 
-    /** Names the nodes that are cold, and so are to be asked only after all other replicas. */
+    /** Names the nodes that are cold, and so are asked last by the others. */
     public void askLast(Set<String> nodes) {
         cold = nodes;
     }
@@ -114,11 +114,7 @@ public final class Rpc {
         boolean hedged = waitMs == 0 && replicas.size() > 1;
         Race<A> race = new Race<>(
                 loop,
-                cold.isEmpty()
-                        ? replicas
-                        : replicas.stream()
-                                .sorted(Comparator.comparing(cold::contains))
-                                .toList(),
+                coldLast(replicas),
                 waitMs,
                 node -> detour ? callAnyWay(node, method, request, hedged) : call(node, method, request, hedged));
         loop.execute(() -> {
@@ -126,6 +122,16 @@ public final class Rpc {
             race.askNext();
         });
         return race.result();
+    }
+
+    /** This node keeps its place. While it is cold, its own work matters only if a warm one has fallen silent. */
+    private List<String> coldLast(List<String> replicas) {
+        Set<String> nodes = cold;
+        return nodes.isEmpty()
+                ? replicas
+                : replicas.stream()
+                        .sorted(Comparator.comparing(node -> nodes.contains(node) && !node.equals(peers.self())))
+                        .toList();
     }
 
     /** Goes on with the replica that gave an {@link Answer}, which may have come through another node. */

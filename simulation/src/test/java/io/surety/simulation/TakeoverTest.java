@@ -31,6 +31,27 @@ class TakeoverTest {
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 0, 5})
+    void coldNodesDoNotWaitForTheOnlyWarmOneWhileItIsPaused(int fromCloseMs) {
+        LiveCluster live = warmCluster(0);
+        for (int node = 1; node < 3; node++) {
+            live.cluster.machine(node).kill();
+            live.run(1);
+            live.cluster.restart(node);
+            live.run(5);
+        }
+        live.contact = 1;
+        List<Long> delaysMs = live.delaysMs("strict", () -> {
+            live.simulation.runFor(2_000 + Math.floorMod(fromCloseMs - live.simulation.nowMs(), 1000));
+            live.cluster.machine(0).pause(2_000);
+            live.run(3);
+        });
+
+        assertThat(delaysMs).hasSizeGreaterThan(5).allMatch(delayMs -> delayMs < 100);
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+    }
+
     @Test
     void aLeaderThatOftenStallsBrieflyKeepsItsOffice() {
         LiveCluster live = warmCluster(0);
