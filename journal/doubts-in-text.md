@@ -36,6 +36,25 @@ The 0.8% are random keys that look regular by chance. A regular key can write th
 Refusals needed a way out, or one quiet plug would block a fleet's replay, so `--doubtful-hour` is new. Three rows of an old test demanded the first hour after a gap that could as well hold the turn. They now need that option.
 A logger that posts each row as it is made has no order to go by. It used to get the first hour, which lost the second. Now the wall clock decides, if just one of the two times is on time.
 
+### Two rows out of order
+
+Any single step back was taken for the turn. A text that spans the hour then "turns back twice", and is refused. But in one that begins or ends inside it, a swapped pair moved all the rows on one side by an hour, unremarked.
+A least size for the step would refuse hourly meters with jitter. So both explanations are scored, by how far they leave that step and its two neighbours from the key's usual gap, and the rows are in doubt if a swap fits twice as well.
+
+Percent of 2,000 keys with a misplaced row, before and after, when one pair in that hour is swapped:
+
+| key reports | text spans the hour | text begins or ends in it |
+| --- | --- | --- |
+| each minute | 0, 0 | 48.7, 0 |
+| every 5 | 0, 0 | 43.5, 0.4 |
+| every 15 | 0, 0 | 38.6, 8.9 |
+| every 30 | 39.1, 12.6 | 49.7, 24.6 |
+| hourly | 48.6, 48.4 | 30.3, 30.1 |
+| at random, every 10 | 3.2, 3.2 | 45.6, 11.0 |
+| at random, every 40 | 31.6, 30.7 | 44.5, 37.6 |
+
+No regular key in true order was refused that had not been, and random ones up to 4 points more often. It cannot reach nought: `02:00 02:00` reads the same either way. `--repeated-hour` states the order, and what is left is text that belies it and could also be in order.
+
 ## Quotes
 
 The plan called a field doubtful if "an inner line parses as a reading". That misses two neighbouring rows, which have no inner line. Counting any line is too much, since a valid record's first or last line often parses as the record itself.
@@ -46,6 +65,9 @@ So a record is in doubt if its lines, without quotes, give a reading *other than
 ## Marks
 
 `1.500` is settled by any other number that shows the mark, before or after it. So `1,500` beside `0,25` is now read, where it was refused. The message named `--decimal-comma`, which then refused `1.500` again; a stated mark now lets the other group thousands.
+
+At first any column could settle another. So beside a time of `1800000000.25`, or volts of `230.1`, loads of `950` and `1.500` were saved as 950 and 1.5. A spreadsheet formats each column apart, and leaves alone what it takes for text.
+Now a column that has whole numbers must show its own mark, and times and keys settle nothing. Demanding that of every column would refuse a clean `230.1;12.345`. The times below are from before this change.
 
 A full second reading would have doubled the time of every tabbed file with three decimals. Only a comma can overturn a shown point, so a search for commas comes first, and without one the survey ends at the first number under 1 or over 999.
 

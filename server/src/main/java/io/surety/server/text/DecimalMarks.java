@@ -18,9 +18,14 @@ final class DecimalMarks {
     private final DecimalMark stated;
     private final StreamSchema schema;
     /** For each column, whether it has a number with no mark. */
-    private boolean[] hasWhole;
+    private final boolean[] hasWhole;
+    /** For each column, whether it has a mark where that cannot stand between thousands. */
+    private final boolean[] showsMark;
 
+    /** Null once it has been read to its end. */
     private @Nullable Text unsurveyed;
+
+    private @Nullable Boolean onlyPoints;
     /** The mark that needs no second look, or 0. */
     private char plain;
 
@@ -30,6 +35,8 @@ final class DecimalMarks {
     private boolean showsPoint;
     private boolean showsComma;
     private boolean hasComma;
+    /** Times and keys are often written as text, in no locale, so they can only cast doubt. */
+    private boolean valueShowsMark;
 
     /** @param whole null if the text cannot be read ahead */
     DecimalMarks(DecimalMark stated, @Nullable Text whole, StreamSchema schema) {
@@ -37,6 +44,7 @@ final class DecimalMarks {
         this.schema = schema;
         unsurveyed = whole;
         hasWhole = new boolean[schema.columns().size()];
+        showsMark = new boolean[hasWhole.length];
         plain = stated == DecimalMark.COMMA ? ',' : '.';
     }
 
@@ -84,29 +92,45 @@ final class DecimalMarks {
         if (!mayGroup) {
             showsPoint |= mark == '.';
             showsComma |= mark == ',';
+            if (!showsMark[column]) {
+                showsMark[column] = true;
+                valueShowsMark |= schema.valueColumns().contains(column);
+            }
             return null;
         } else if (unsurveyed != null) {
-            survey(unsurveyed);
+            survey(unsurveyed, column);
         }
-        // A program that writes three decimals gives them to every number. Semicolons come from where points group.
-        boolean threeDecimals = !semicolons && !hasComma && !hasWhole[column];
-        boolean decimal = mark == ',' ? showsComma && !showsPoint : !showsComma && (showsPoint || threeDecimals);
-        return decimal ? null : TWO_WAYS;
+        // Semicolons come from where points group.
+        boolean likely = valueShowsMark || (!semicolons && !hasComma);
+        // Each column has its own format, and one with three decimals gives them to every number.
+        boolean decimal = showsMark[column] || (likely && !hasWhole[column]);
+        boolean showsOther = mark == ',' ? showsPoint : showsComma;
+        return decimal && !showsOther ? null : TWO_WAYS;
     }
 
-    private void survey(Text text) {
-        unsurveyed = null;
+    /** Reads as far as could change what this column's marks mean. */
+    private void survey(Text text, int column) {
+        if (onlyPoints == null) {
+            onlyPoints = !text.mayHaveComma();
+        }
+        boolean mayStop = onlyPoints;
+        if (mayStop && showsMark[column]) {
+            return;
+        }
         DecimalMarks all = new DecimalMarks(stated, null, schema);
-        boolean onlyPoints = !text.mayHaveComma();
         // A table's file may have no times.
         OptionalLong anyTime = schema.ofTable() ? OptionalLong.of(0) : OptionalLong.empty();
         text.survey(
                 new RowBuilder(schema, text.options(), 0, all, null).stamping(anyTime),
-                () -> onlyPoints && all.showsPoint);
-        hasWhole = all.hasWhole;
+                () -> mayStop && all.showsMark[column]);
+        unsurveyed = mayStop && all.showsMark[column] ? text : null;
+        for (int each = 0; each < hasWhole.length; each++) {
+            hasWhole[each] |= all.hasWhole[each];
+            showsMark[each] |= all.showsMark[each];
+        }
+        valueShowsMark |= all.valueShowsMark;
         hasComma |= all.hasComma;
         showsPoint |= all.showsPoint;
         showsComma |= all.showsComma;
-        plain = showsPoint && !hasComma ? '.' : 0;
     }
 }

@@ -1,17 +1,21 @@
 package io.surety.server.text;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One key's consecutive rows in an hour that occurs twice, and where among them the clocks turn back. Steps are between
  * local times, in the stated order, so the one across the turn looks an hour too short.
  *
- * <p>The turn is where the times step back. If they never do, only a key with a regular gap shows it: it is at the one step
- * that is over half an hour short, or else after rows that end within that hour and have missed none.
+ * <p>The turn is where the times step back, unless two rows that are out of order explain that far better. If they never
+ * do, only a key with a regular gap shows it: it is at the one step that is over half an hour short, or else after rows that
+ * end within that hour and have missed none.
  */
 final class Passage {
     private static final long NO_TURN = Long.MAX_VALUE;
+    private static final long NO_STEP = Long.MIN_VALUE;
 
     /** The key's passage before this one. */
     final @Nullable Passage earlier;
@@ -25,6 +29,10 @@ final class Passage {
     private long shortestMs = Long.MAX_VALUE;
     private long nextShortestMs = Long.MAX_VALUE;
     private long longestMs;
+    private long latestMs = NO_STEP;
+    // The steps on each side of the shortest.
+    private long beforeMs = NO_STEP;
+    private long afterMs = NO_STEP;
     /** The first row after the shortest step. */
     private long turnRow = NO_TURN;
 
@@ -51,7 +59,12 @@ final class Passage {
         if (stepMs < shortestMs) {
             shortestMs = stepMs;
             turnRow = row;
+            beforeMs = latestMs;
+            afterMs = NO_STEP;
+        } else if (afterMs == NO_STEP) {
+            afterMs = stepMs;
         }
+        latestMs = stepMs;
     }
 
     /**
@@ -64,16 +77,47 @@ final class Passage {
         this.left = left;
         if (nextShortestMs < 0) {
             doubt = "turn back twice";
+        } else if (shortestMs < 0 && looksSwapped(gapsMs)) {
+            doubt = "step back as if two rows were out of order";
         } else if (shortestMs >= 0 && !settleByGap(gapsMs)) {
             doubt = "do not show where the clocks go back";
         }
+    }
+
+    private static long usual(long[] gapsMs) {
+        return gapsMs.length == 0 ? 0 : Arrays.stream(gapsMs).sorted().toArray()[(gapsMs.length - 1) / 2];
+    }
+
+    /** Compares how far each explanation of the step back leaves it, and its neighbours, from the usual gap. */
+    private boolean looksSwapped(long[] gapsMs) {
+        long asTurnMs = oddness(usual(gapsMs), shortestMs + hourMs, 0, 0);
+        // A swap lengthens both neighbours, so they do not show the gap then.
+        List<Long> others = new ArrayList<>(Arrays.stream(gapsMs).boxed().toList());
+        others.remove(Long.valueOf(beforeMs));
+        others.remove(Long.valueOf(afterMs));
+        long usualMs = usual(
+                others.isEmpty()
+                        ? gapsMs
+                        : others.stream().mapToLong(Long::longValue).toArray());
+        // The turn is beside the pair, or else outside the rows, which it cannot be if they span the hour.
+        long besideMs = Math.min(
+                oddness(usualMs, -shortestMs, shortestMs + hourMs, shortestMs),
+                oddness(usualMs, -shortestMs, shortestMs, shortestMs + hourMs));
+        long outsideMs = entered && left ? besideMs : oddness(usualMs, -shortestMs, shortestMs, shortestMs);
+        return 2 * Math.min(besideMs, outsideMs) < asTurnMs;
+    }
+
+    private long oddness(long usualMs, long stepMs, long addedBeforeMs, long addedAfterMs) {
+        return Math.abs(stepMs - usualMs)
+                + (beforeMs == NO_STEP ? 0 : Math.abs(beforeMs + addedBeforeMs - usualMs))
+                + (afterMs == NO_STEP ? 0 : Math.abs(afterMs + addedAfterMs - usualMs));
     }
 
     private boolean settleByGap(long[] gapsMs) {
         if (gapsMs.length == 0) {
             return false;
         }
-        long usualMs = Arrays.stream(gapsMs).sorted().toArray()[(gapsMs.length - 1) / 2];
+        long usualMs = usual(gapsMs);
         long slackMs = hourMs / 2;
         boolean turns = shortestMs < usualMs - slackMs;
         int odd = 0;

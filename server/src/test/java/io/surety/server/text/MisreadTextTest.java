@@ -50,6 +50,7 @@ class MisreadTextTest {
     private @Nullable Quotes quotes;
     private OptionalLong clockMs = OptionalLong.empty();
     private boolean sequence;
+    private boolean secondValue;
     private boolean live;
 
     private TextReader open(TextReader.Format format, InputStream in) throws IOException {
@@ -62,9 +63,9 @@ class MisreadTextTest {
                 new Column("ts", ColumnType.TIMESTAMP),
                 new Column("device", ColumnType.VARCHAR),
                 new Column("load", ColumnType.decimal(9, 3)),
-                new Column("seq", ColumnType.BIGINT));
+                secondValue ? new Column("volts", ColumnType.decimal(9, 3)) : new Column("seq", ColumnType.BIGINT));
         StreamSchema schema = new StreamSchema(
-                all.subList(0, sequence ? 4 : 3),
+                all.subList(0, sequence || secondValue ? 4 : 3),
                 0,
                 List.of(1),
                 sequence ? 3 : -1,
@@ -315,6 +316,23 @@ class MisreadTextTest {
         assertWholeHourIsInDoubt(next);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "01:58=1 01:59=2 02:00=3 02:02=4 02:01=5 02:03=6",
+                "02:56=1 02:58=2 02:57=3 02:59=4 03:00=5",
+                "02:10:01=1 02:10:00=2",
+                "01:15=1 01:30=1 01:45=2 02:00=3 02:30=4 02:15=5 02:45=6",
+                "00:30=1 01:00=1 01:30=2 02:30=3 02:00=4 02:00=5 02:30=6 03:00=7"
+            })
+    void twoRowsOutOfOrderAreNotTakenForTheTurn(String rows) throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        assertWholeHourIsInDoubt(rows);
+        texts.clear();
+        order = RepeatedHour.NEWEST_FIRST;
+        assertWholeHourIsInDoubt(String.join(" ", List.of(rows.split(" ")).reversed()));
+    }
+
     @Test
     void anHourlyKeyWithJitterPassesTheTurn() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
@@ -422,6 +440,29 @@ class MisreadTextTest {
             read[chunk.rowOfReading()[reading]] = Long.toString(chunk.readings().longs(2)[reading]);
         }
         assertThat(read).containsExactly(expected.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ;    | 1;a;1.500;230.1 2;a;950;229.8           | true
+            '\t' | 1;a;1.500;230.1 2;a;950;229.8           | true
+            ;    | 1;a;1,500;230,1 2;a;950;229,8           | true
+            ;    | 1.25;a;1.500;230 2.25;a;2.250;229       | true
+            '\t' | 1.25;a;1.500;230 2.25;a;950;229         | true
+            ;    | 1;a;1.500;230.1 2;a;2.250;229.8         | false
+            ;    | 1;a;1.500;1.250 2;a;950;2 3;a;0.5;2.5   | false
+            """)
+    void anotherColumnSettlesAMarkOnlyIfItIsAValueAndNothingHereIsWhole(char between, String rows, boolean inDoubt)
+            throws IOException {
+        secondValue = true;
+        // What settles a column comes long after the first survey could stop.
+        String[] lines = rows.split(" ", 2);
+        String text = "ts;device;load;volts " + (lines[0] + " ").repeat(3000) + lines[1];
+        Chunk chunk = read(CSV, text.replace(' ', '\n').replace(';', between));
+        assertThat(chunk.invalid()).allMatch(run -> run.detail().contains(Chunk.TWO_WAYS));
+        assertThat(Arrays.stream(chunk.readings().longs(2), 0, chunk.readings().size())
+                        .filter(load -> load == 1500))
+                .hasSize(inDoubt ? 0 : 3000);
     }
 
     @ParameterizedTest
