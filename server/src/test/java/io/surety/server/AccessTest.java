@@ -53,7 +53,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AccessTest {
@@ -132,7 +131,6 @@ class AccessTest {
     }
 
     @Test
-    @ExpectedToFail("Netty's native TLS engine closes both directions at a close_notify")
     void aSenderThatHalfClosesItsTlsGetsItsVerdicts() throws IOException {
         assumeTrue(OpenSsl.isAvailable());
         CompletableFuture<Void> judging = new CompletableFuture<>();
@@ -146,6 +144,25 @@ class AccessTest {
             var _ = judging.completeOnTimeout(null, 1, TimeUnit.SECONDS);
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("\"saved\":1");
+        }
+    }
+
+    @Test
+    void andSoDoesEachOfItsPipelinedRequests() throws IOException {
+        Credentials sender = as(Role.INGEST);
+        try (var socket = sender.tls().orElseThrow().getSocketFactory().createSocket(HOST, server.httpPort())) {
+            socket.setSoTimeout(30_000);
+            for (int request = 0; request < 20; request++) {
+                String body = "ts,home,load\n1," + request + ",3" + "\n".repeat(3001 * request);
+                socket.getOutputStream()
+                        .write(("POST /v1/streams/readings/readings HTTP/1.1\r\nAuthorization: Bearer " + sender.token()
+                                        + "\r\nContent-Type: text/csv\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                                        + body)
+                                .getBytes(UTF_8));
+            }
+            socket.shutdownOutput();
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("\"saved\":1", -1))
+                    .hasSize(21);
         }
     }
 

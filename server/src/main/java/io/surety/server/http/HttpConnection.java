@@ -48,6 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Pipelined requests. Reading stops while there are any. */
     private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
 
+    private @Nullable TlsGate gate;
     private @Nullable Arriving arriving;
     private @Nullable ResultStream stream;
     private @Nullable ChannelFuture refusalWritten;
@@ -59,6 +60,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     HttpConnection(HttpPort port) {
         this.port = port;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        if (port.access.secured()) {
+            gate = new TlsGate(() -> answering, () -> readIfNothingWaits(context.channel()));
+            context.pipeline().addFirst(gate);
+        }
+    }
+
+    private void readIfNothingWaits(Channel channel) {
+        channel.config().setAutoRead(backlog.isEmpty() && (gate == null || !gate.isHolding()));
     }
 
     @Override
@@ -87,7 +100,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(message);
             }
         }
-        channel.config().setAutoRead(backlog.isEmpty());
+        readIfNothingWaits(channel);
         if (inputEnded && !answering) {
             (refusalWritten == null ? channel.newSucceededFuture() : refusalWritten)
                     .addListener(ChannelFutureListener.CLOSE);
@@ -208,6 +221,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 answering = false;
                 wholeReplyLeaving = false;
                 work(written.channel());
+                if (gate != null) {
+                    gate.reopen();
+                }
             } else {
                 var _ = written.channel().close();
             }
