@@ -114,6 +114,7 @@ final class Recovery {
                 controllers,
                 control.joining().joinedDirectory(),
                 order == null ? List.of() : order.nodes(),
+                control.joining().unknownTo(),
                 links.consensus().logs());
     }
 

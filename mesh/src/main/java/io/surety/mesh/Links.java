@@ -41,6 +41,7 @@ public record Links(
         follow.accept(formation.identity());
         formation.onChange(follow);
         consensus.setRoundTrip(peers::nearestRoundTripMs);
+        consensus.setRunning(peers::reachable);
         consensus.setMayLead(false);
         peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
         peers.start();

@@ -1,9 +1,11 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.ClusterStatus;
 import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node starts on its own directory, together with nodes whose directories are from before it was added. */
 class AddedNodeTest extends Restoring {
@@ -73,12 +74,16 @@ class AddedNodeTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the other old copy still does not vote, so the removal gets 503 and no cause",
-            withExceptions = SuretyException.class)
-    void orIsRemoved() {
+    void aRemovalOfOneNamesTheOther() {
         startBesideTwo(replaceTheThirdNodeAndStop());
         stop(0);
+        cluster.simulation().runFor(3_000);
+        assertThatThrownBy(() -> cluster.simulation().await(cluster.gateway(3).removeNode(cluster.id(0))))
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT))
+                .hasMessageContainingAll("was not removed", cluster.id(1) + " waits on an old copy");
+        restartOn(emptyDisks(), 1);
 
         assertGoesOnOnceTheFirstIsRemoved();
     }

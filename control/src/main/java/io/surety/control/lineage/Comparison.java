@@ -1,6 +1,7 @@
 package io.surety.control.lineage;
 
 import io.surety.api.NodeAddress;
+import io.surety.consensus.model.AwaitedWord;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Token;
 import io.surety.mesh.Async;
@@ -77,11 +78,9 @@ final class Comparison {
             return null;
         }
         String conflict = conflict();
-        return conflict != null
-                ? conflict
-                : "control group: word from "
-                        + NodeAddress.named(others().stream().filter(node -> !words.containsKey(node)))
-                        + ", in case this node's disk is an old copy; `surety remove NODE` declares a node lost for good";
+        List<String> unheard =
+                others().stream().filter(node -> !words.containsKey(node)).toList();
+        return conflict != null ? conflict : "control group: " + AwaitedWord.from(unheard, links.peers()::reachable);
     }
 
     private Word wordFor(String asker) {
@@ -166,11 +165,15 @@ final class Comparison {
             return "on a directory that has seen " + NodeAddress.named(older.stream())
                     + " run on later directories than they have now" + Joining.REMEDY;
         }
-        List<String> unaware = nodesWhose((node, word) -> !word.knowsAsker && !node.equals(links.self()));
+        List<String> unaware = unaware();
         return unaware.isEmpty()
                 ? null
                 : "not known to " + NodeAddress.named(unaware.stream())
                         + ", whose directories are from before it was added" + Joining.REMEDY;
+    }
+
+    List<String> unaware() {
+        return nodesWhose((node, word) -> !word.knowsAsker && !node.equals(links.self()));
     }
 
     /** The nodes that hold a token of this one which its directory lacks. */

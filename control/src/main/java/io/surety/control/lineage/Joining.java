@@ -105,6 +105,11 @@ public final class Joining {
         return comparison.waitingFor();
     }
 
+    /** The control nodes that keep this one from voting, since their directories are from before it was added. */
+    public List<String> unknownTo() {
+        return control.joined() || comparison.passed() ? List.of() : comparison.unaware();
+    }
+
     /** Why the node has yet to join. Safe on any loop. */
     public String obstacle() {
         return obstacle;

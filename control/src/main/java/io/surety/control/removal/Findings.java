@@ -126,6 +126,7 @@ public record Findings(
                     ErrorCode.CONFLICT, "no other node has the control group's log; start one on its own directory");
         }
         requireNewestMap();
+        requireAcquainted();
         List<String> unfinished = silent(staying(said(Testimony::unfinished)));
         if (!unfinished.isEmpty()) {
             throw refusal(
@@ -133,6 +134,17 @@ public record Findings(
                     "the removal of " + NodeAddress.named(unfinished.stream()) + " is unfinished; name that too");
         }
         return involved.stream().filter(witnesses::containsKey).toList();
+    }
+
+    /** No ban ends that wait, so nobody would be elected to make the removal. */
+    private void requireAcquainted() {
+        List<String> unaware = staying(said(Testimony::unknownTo));
+        if (!unaware.isEmpty()) {
+            throw refusal(
+                    ErrorCode.CONFLICT,
+                    unaware.getFirst() + " waits on an old copy of its directory, from before a control node was added;"
+                            + " start it on its latest directory, or else move that one away and start it empty");
+        }
     }
 
     /** A majority may have gone on without the rest, so one of any majority must answer, from its disk. */

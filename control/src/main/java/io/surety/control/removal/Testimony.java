@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param controllers the control nodes' tokens in that state
  * @param directory null if it has never joined on this one
  * @param unfinished the nodes of a removal that it has accepted, and not seen the end of
+ * @param unknownTo the control nodes that keep it from voting, since their directories are from before it was added
  * @param logs by group
  */
 public record Testimony(
@@ -26,4 +27,5 @@ public record Testimony(
         SortedMap<String, Token> controllers,
         @Nullable Lineage directory,
         List<String> unfinished,
+        List<String> unknownTo,
         SortedMap<String, LogSummary> logs) {}
