@@ -7,7 +7,7 @@
   </appender>
 
   <logger name="io.surety" level="${surety.log:-INFO}"/>
-  <logger name="io.surety.cluster.services.Milestone" level="${surety.log.milestones:-OFF}"/>
+  <logger name="Milestone" level="${surety.log.milestones:-OFF}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -20,7 +20,8 @@ public enum Milestone {
     GATHERED,
     WRITTEN;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Milestone.class);
+    /** logback.xml names it, wherever this class is. */
+    private static final Logger LOG = LoggerFactory.getLogger("Milestone");
 
     /** The time is the cluster's, so the logs of several machines can be laid side by side. */
     public void passed(Links links, Object subject, long slide) {
