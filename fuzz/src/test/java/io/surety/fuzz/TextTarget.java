@@ -8,6 +8,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.Messages;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
@@ -124,7 +125,7 @@ final class TextTarget {
     private static void compare(TextReader.Format format, byte[] text) {
         Chunk streamed = read(format, text, Specimen.REQUESTS, TextOptions.DEFAULTS);
         if (Arrays.equals(text, new String(text, UTF_8).getBytes(UTF_8))) {
-            Chunk whole = all(TextReader.ofMessage(format, text, Specimen.REQUESTS));
+            Chunk whole = all(rows -> new Messages(Specimen.REQUESTS).read(format, text, rows));
             assertThat(whole.readings().encode()).isEqualTo(streamed.readings().encode());
             assertThat(whole.invalid()).isEqualTo(streamed.invalid());
         }

@@ -8,7 +8,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.Decoding;
-import io.surety.server.text.TextReader;
+import io.surety.server.text.Messages;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,6 +70,7 @@ final class Delivery {
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
         this.sender = sender;
+        Messages messages = new Messages(schema);
         for (int index = 0; index < records.size(); index++) {
             SinkRecord record = records.get(index);
             bytes += RECORD_BYTES;
@@ -79,7 +80,7 @@ final class Delivery {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
             } else if (record.value() != null) {
                 // A tombstone is no reading.
-                read(index, form);
+                read(index, form, messages);
             }
         }
         verdicts = send();
@@ -231,7 +232,7 @@ final class Delivery {
         return true;
     }
 
-    private void read(int index, RecordText.Form form) {
+    private void read(int index, RecordText.Form form, Messages messages) {
         try {
             Defaults defaults = new Defaults(records.get(index), form.nullsAreKept());
             RecordText text = RecordText.of(records.get(index).value(), form.format(), defaults);
@@ -240,8 +241,7 @@ final class Delivery {
                 refuse(index, "invalid: a value may or may not be null" + defaults.remark());
                 return;
             }
-            Chunk chunk = TextReader.ofMessage(text.format(), text.bytes(), readings.schema())
-                    .read(Integer.MAX_VALUE);
+            Chunk chunk = messages.read(text.format(), text.bytes(), Integer.MAX_VALUE);
             if (chunk.rows() == 0) {
                 refuse(index, "invalid: the value holds no reading");
             }

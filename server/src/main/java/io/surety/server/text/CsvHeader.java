@@ -39,6 +39,15 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         return best;
     }
 
+    /** The columns of the leading fields that each fill one. */
+    int[] leadingColumns() {
+        int count = 0;
+        while (count < columnOfField.length && columnOfField[count] >= 0) {
+            count++;
+        }
+        return Arrays.copyOf(columnOfField, count);
+    }
+
     /** Advice for a row with too few fields, if another separator would give it as many. */
     static String otherSeparatorIn(String row, char separator) {
         for (char other : new char[] {';', '\t', '|', ','}) {

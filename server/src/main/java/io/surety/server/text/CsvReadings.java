@@ -11,7 +11,6 @@ import io.surety.server.text.TextOptions.Quotes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +28,13 @@ final class CsvReadings implements TextReader {
     private static final String QUOTED_ROWS = Chunk.TWO_WAYS
             + ", as a quoted text with readings in it or as rows between stray quotes: use the option quotes";
     private static final String ONE_LINE = "the text has no line end, and so no rows: " + Lines.ENDS_DROPPED;
+
+    /** A first line that was a whole header, and what followed from it. */
+    record Opening(String line, char separator, boolean padded, CsvHeader header) {}
+
+    /** An earlier text's with the same stream and options, if it is set before reading. Afterwards, the latest. */
+    @Nullable
+    Opening opening;
 
     private final Lines lines;
     private final RowBuilder rows;
@@ -63,9 +69,7 @@ final class CsvReadings implements TextReader {
 
     private void setHeader(CsvHeader found) {
         header = found;
-        fields.plainFields = Arrays.stream(found.columnOfField())
-                .takeWhile(column -> column >= 0)
-                .toArray();
+        fields.plainFields = found.leadingColumns();
         if (live && options.quotes() != Quotes.TEXT) {
             lines.giveUpOn(this::isQuoteOpenOverRows);
         }
@@ -140,6 +144,13 @@ final class CsvReadings implements TextReader {
         if (separator != 0) {
             parseFrom(1);
             return;
+        } else if (opening != null && opening.line.equals(lines.get(1)) && !lines.hasNoLineEnd()) {
+            separator = opening.separator;
+            padded = opening.padded;
+            setHeader(opening.header);
+            rows.separatedBy(separator);
+            parseFrom(2);
+            return;
         }
         // A header alone is an empty text, but any reading that has been run into it brings a digit.
         oneLine = lines.hasNoLineEnd()
@@ -197,7 +208,11 @@ final class CsvReadings implements TextReader {
         if (oneLine && CsvHeader.mayHoldRows(fields.names, rows)) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, ONE_LINE);
         }
-        setHeader(CsvHeader.of(fields.names, rows, false));
+        CsvHeader found = CsvHeader.of(fields.names, rows, false);
+        setHeader(found);
+        if (line == 1 && fields.lineEnds == 0) {
+            opening = new Opening(Objects.requireNonNull(lines.get(1)), separator, padded, found);
+        }
         if (fields.lineEnds > 0
                 && options.quotes() != Quotes.TEXT
                 && quotedLines().hideReading(lines.record(line, fields.lineEnds + 1), null)) {
@@ -277,7 +292,6 @@ final class CsvReadings implements TextReader {
     /** Takes each record's fields from the parser. */
     private final class Fields extends CsvCallbackHandler<Boolean> {
         final List<String> names = new ArrayList<>();
-        /** The columns of the leading fields that each fill one. */
         int[] plainFields = {};
 
         int count;

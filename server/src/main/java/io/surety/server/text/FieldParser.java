@@ -39,6 +39,13 @@ final class FieldParser {
         times = new Times(schema, options, forms[schema.timeColumn()].numbers);
     }
 
+    void restart(DecimalMarks ofNextText) {
+        for (Form form : forms) {
+            form.numbers.restart(ofNextText);
+        }
+        times.restart();
+    }
+
     /** Returns null, or why the field cannot be read. */
     @Nullable
     String parse(char[] text, int from, int to, ReadingBatch batch, int row, int column) {

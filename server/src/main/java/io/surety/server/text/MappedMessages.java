@@ -84,8 +84,7 @@ public final class MappedMessages {
     }
 
     Chunk readCsv(String[] topic, byte[] payload, int maxRows) throws IOException {
-        return TextReader.ofMessage(TextReader.Format.CSV, payload, schema, options(topic))
-                .read(maxRows);
+        return new Messages(schema, options(topic)).read(TextReader.Format.CSV, payload, maxRows);
     }
 
     RowBuilder newRows(String[] topic) {

@@ -76,8 +76,7 @@ public final class MessageReader {
         }
         return ownFormat == null
                 ? null
-                : new MessageRows(
-                        TextReader.ofMessage(ownFormat, payload, schema).read(maxRows), needTime);
+                : new MessageRows(new Messages(schema).read(ownFormat, payload, maxRows), needTime);
     }
 
     /** A program in C may send its string's final NUL, or the rest of its buffer. Text with NULs inside may be UTF-16. */

@@ -21,7 +21,7 @@ import tools.jackson.core.json.JsonReadFeature;
  * Reads JSON objects: one a line, indented, or in arrays. The non-blocking parser is fed a line at a time, so it can be
  * reused and yet never reads into the object after a broken one.
  */
-final class NdjsonReadings implements TextReader {
+final class NdjsonReadings implements TextReader, AutoCloseable {
     static final int STREAM_BUFFER_BYTES = 1 << 13;
 
     private static final int MAX_LINE_BYTES = 1 << 20;
@@ -89,6 +89,12 @@ final class NdjsonReadings implements TextReader {
             }
         }
         return rows.takeChunk();
+    }
+
+    /** Leaves its buffers, and the names that it has seen, to the next parser. */
+    @Override
+    public void close() {
+        parser.close();
     }
 
     private void take(JsonToken token) {

@@ -22,8 +22,8 @@ final class Numbers {
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGITS).toArray();
 
-    private final DecimalMarks marks;
     private final int column;
+    private DecimalMarks marks;
     // What the marks need not be asked or told again.
     private char plainMark;
     private boolean wholeNoted;
@@ -31,6 +31,12 @@ final class Numbers {
     Numbers(DecimalMarks marks, int column) {
         this.marks = marks;
         this.column = column;
+    }
+
+    void restart(DecimalMarks ofNextText) {
+        marks = ofNextText;
+        plainMark = 0;
+        wholeNoted = false;
     }
 
     static long powerOfTen(int exponent) {

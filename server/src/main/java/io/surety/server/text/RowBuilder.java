@@ -47,9 +47,11 @@ final class RowBuilder {
 
     private final String[] texts;
     private final int timeColumn;
-    private final DecimalMarks marks;
     private final RepeatedTimes.@Nullable Placer placer;
 
+    private DecimalMarks marks;
+    private boolean reusesArrays;
+    private int lastChunkRows;
     private OptionalLong stampMs = OptionalLong.empty();
     private ReadingBatch readings;
     private int[] rowOfReading;
@@ -185,9 +187,25 @@ final class RowBuilder {
         return rows;
     }
 
+    /** Begins another text, which must be taken as one chunk. That overwrites the arrays of the last. */
+    void restart(DecimalMarks ofNextText) {
+        marks = ofNextText;
+        parser.restart(marks);
+        reusesArrays = true;
+        readings.truncate(0);
+        invalid.clear();
+        textOfRow.clear();
+        rows = 0;
+        open = false;
+        quotedValues = 0;
+        restarts = 0;
+    }
+
     void begin(long line) {
-        if (rows == lineOfRow.length) {
-            lineOfRow = Arrays.copyOf(lineOfRow, Math.max(MIN_CAPACITY, 2 * rows));
+        if (lineOfRow.length == 0) {
+            makeRoom(Math.max(MIN_CAPACITY, lastChunkRows));
+        } else if (rows == lineOfRow.length) {
+            lineOfRow = Arrays.copyOf(lineOfRow, 2 * rows);
             rowOfReading = Arrays.copyOf(rowOfReading, lineOfRow.length);
         }
         begun++;
@@ -351,7 +369,10 @@ final class RowBuilder {
 
     Chunk takeChunk() {
         Chunk chunk = new Chunk(readings, rowOfReading, invalid, lineOfRow, textOfRow);
-        makeRoom(0);
+        if (!reusesArrays) {
+            makeRoom(0);
+        }
+        lastChunkRows = rows;
         invalid = new ArrayList<>();
         textOfRow = new ArrayList<>();
         rowsBeforeChunk += rows;

@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.SuretyException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -19,6 +20,10 @@ public record Text(TextReader.Format format, Content content, long bytes, TextOp
     /** Gives the text from its start, each time that a doubt has to be settled from all of it. */
     public interface Content {
         InputStream open() throws IOException;
+    }
+
+    static Text inMemory(TextReader.Format format, byte[] bytes, TextOptions options) {
+        return new Text(format, () -> new ByteArrayInputStream(bytes), bytes.length, options, false);
     }
 
     TextReader read(InputStream in, RowBuilder rows) throws IOException {

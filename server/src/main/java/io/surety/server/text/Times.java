@@ -62,6 +62,11 @@ final class Times {
                 : ZoneId.of(schema.timeZone());
     }
 
+    /** The next text may have another decimal mark. */
+    void restart() {
+        lastLength = 0;
+    }
+
     /** Sets {@code timesMs[row]} and returns null, or returns why the text cannot be read. */
     @Nullable
     String parse(char[] text, int from, int to, long[] timesMs, int row) {

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TextReaderTest {
-    private static final StreamSchema SCHEMA = new StreamSchema(
+    static final StreamSchema SCHEMA = new StreamSchema(
             List.of(
                     new Column("ts", ColumnType.TIMESTAMP),
                     new Column("site", ColumnType.VARCHAR),
@@ -146,7 +146,7 @@ class TextReaderTest {
         assertThat(ReadingBatch.problemWithText(key)).isNull();
         byte[] text = ("ts,site,id,load\n1700000000," + key + ",1,2\n").getBytes(UTF_8);
 
-        Chunk chunk = TextReader.ofMessage(CSV, text, SCHEMA).read(10);
+        Chunk chunk = new Messages(SCHEMA).read(CSV, text, 10);
         assertThat(chunk.invalid()).isEmpty();
         assertThat(chunk.readings().strings(1)).startsWith(key);
         assertThat(read(CSV, new String(text, UTF_8))).containsExactly("1700000000000 " + key + " 1 2000");
@@ -157,8 +157,9 @@ class TextReaderTest {
     @Test
     void bytesThatAreNotTextSpoilOnlyTheirOwnKey() throws IOException {
         byte[] text = "ts,site,id,load,note\n1,Küche,1,2,\n1,Hall,1,2,ä\n".getBytes(ISO_8859_1);
-        for (TextReader reader : List.of(
-                TextReader.ofMessage(CSV, text, SCHEMA), TextReader.open(CSV, text, SCHEMA, TextOptions.DEFAULTS))) {
+        for (TextReader reader : List.<TextReader>of(
+                rows -> new Messages(SCHEMA).read(CSV, text, rows),
+                TextReader.open(CSV, text, SCHEMA, TextOptions.DEFAULTS))) {
             Chunk chunk = reader.read(10);
             assertThat(chunk.invalid())
                     .singleElement()
@@ -172,7 +173,7 @@ class TextReaderTest {
         TextOptions keeping = new TextOptions(
                 UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
         byte[] text = (HEADER + "1,Küche,1,2\n").getBytes(ISO_8859_1);
-        assertThat(TextReader.ofMessage(CSV, text, SCHEMA, keeping).read(10).textOfRow())
+        assertThat(new Messages(SCHEMA, keeping).read(CSV, text, 10).textOfRow())
                 .containsExactly(List.of("1", "", "1", "2", "K" + Character.toString(0xFFFD) + "che"));
     }
 

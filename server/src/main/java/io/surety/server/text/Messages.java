@@ -1,0 +1,44 @@
+package io.surety.server.text;
+
+import io.surety.protocol.StreamSchema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one stream's short texts in UTF-8, each as if it were the only one. Setting up a reader costs more than several rows,
+ * so this keeps what does not depend on the text. Not thread-safe.
+ */
+public final class Messages {
+    private final StreamSchema schema;
+    private final TextOptions options;
+    private final RowBuilder rows;
+    private CsvReadings.@Nullable Opening lastOpening;
+
+    public Messages(StreamSchema schema) {
+        this(schema, TextOptions.DEFAULTS);
+    }
+
+    Messages(StreamSchema schema, TextOptions options) {
+        this.schema = schema;
+        this.options = options;
+        rows = new RowBuilder(schema, options, 0);
+    }
+
+    /** As {@link TextReader#read}, for a text's first rows. The next call overwrites the chunk's arrays. */
+    public Chunk read(TextReader.Format format, byte[] message, int maxRows) throws IOException {
+        Text text = Text.inMemory(format, message, options);
+        rows.restart(new DecimalMarks(options.decimalMark(), text, schema));
+        if (format == TextReader.Format.NDJSON) {
+            try (NdjsonReadings json =
+                    new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1)) {
+                return json.read(maxRows);
+            }
+        }
+        CsvReadings csv = new CsvReadings(new Lines(Decoding.message(message)), rows, options, false);
+        csv.opening = lastOpening;
+        Chunk chunk = csv.read(maxRows);
+        lastOpening = csv.opening;
+        return chunk;
+    }
+}
