@@ -13,6 +13,8 @@ final class Drills {
     /** Named as its kernel is. */
     record Drill(String name, ToLongFunction<Kernels> digest) {}
 
+    private static final int MOST_PLANES = 6;
+
     private final Random random;
     private final int mostValues;
     private final long[] values;
@@ -20,8 +22,9 @@ final class Drills {
     private final long[] marks;
     private final byte[] bytes;
     private final int[] halves;
-    private final int[] parts;
-    private final int[] wholes;
+    private final long[] planes = new long[2 * MOST_PLANES * Kernels.PLANE_WORDS];
+    private final long[] plane = new long[Kernels.PLANE_WORDS];
+    private final IntDrills ofInts;
 
     Drills(long seed, int mostValues) {
         this.mostValues = mostValues;
@@ -29,9 +32,8 @@ final class Drills {
         values = new long[mostValues + Kernels.SPARE_LONGS];
         halves = new int[values.length];
         answers = new long[values.length];
-        marks = new long[wordsOf(mostValues)];
-        parts = new int[(marks.length + 1) * Long.SIZE];
-        wholes = new int[parts.length];
+        marks = new long[Marks.wordsOf(mostValues)];
+        ofInts = new IntDrills(random, mostValues);
         bytes = new byte[(mostValues + 1) * Long.BYTES + Kernels.SPARE_BYTES];
     }
 
@@ -47,10 +49,14 @@ final class Drills {
                 new Drill("compress", this::compress),
                 new Drill("expand", this::expand),
                 new Drill("markBetween", this::markBetween),
-                new Drill("addMarked", this::addMarked),
-                new Drill("markPositive", this::markPositive),
-                new Drill("markShares", this::markShares),
-                new Drill("unpack", this::unpack));
+                new Drill("addPlanes", this::addPlanes),
+                new Drill("markAnyPlane", this::markAnyPlane),
+                new Drill("unpack", this::unpack),
+                new Drill("extremes", ofInts::extremes),
+                new Drill("markWords", ofInts::markWords),
+                new Drill("compress", ofInts::compress),
+                new Drill("pack", ofInts::pack),
+                new Drill("unpack", ofInts::unpack));
     }
 
     private long extremes(Kernels kernels) {
@@ -61,7 +67,7 @@ final class Drills {
 
     private long markOthers(Kernels kernels) {
         int count = drawValues();
-        return kernels.markOthers(values, count, values[0], marks) + digest(marks, wordsOf(count));
+        return kernels.markOthers(values, count, values[0], marks) + digest(marks, Marks.wordsOf(count));
     }
 
     private long endOfConsecutive(Kernels kernels) {
@@ -90,7 +96,7 @@ final class Drills {
         for (int i = 0; i < count; i++) {
             bytes[3 + i] = (byte) (values[i] << (count % Byte.SIZE));
         }
-        return kernels.markAny(bytes, 3, count, (byte) random.nextInt(), marks) + digest(marks, wordsOf(count));
+        return kernels.markAny(bytes, 3, count, (byte) random.nextInt(), marks) + digest(marks, Marks.wordsOf(count));
     }
 
     private long spread(Kernels kernels) {
@@ -129,37 +135,31 @@ final class Drills {
         int count = drawValues();
         long low = random.nextBoolean() ? Long.MIN_VALUE : Math.min(values[0], values[1]);
         kernels.markBetween(values, count, low, Math.max(values[0], values[1]), marks);
-        return digest(marks, wordsOf(count));
+        return digest(marks, Marks.wordsOf(count));
     }
 
-    private long addMarked(Kernels kernels) {
-        int words = drawCounts();
-        drawMarks(words * Long.SIZE);
-        marks[random.nextInt(marks.length)] = -random.nextInt(2);
-        kernels.addMarked(marks, words, random.nextInt(), parts, Long.SIZE);
-        return Arrays.hashCode(parts);
+    private long addPlanes(Kernels kernels) {
+        int depth = drawPlanes();
+        int start = MOST_PLANES * Kernels.PLANE_WORDS;
+        int termWords = random.nextInt(depth + 1) * Kernels.PLANE_WORDS;
+        boolean any = kernels.addPlanes(
+                planes, 0, termWords, -random.nextInt(2), planes, start, start + depth * Kernels.PLANE_WORDS, plane);
+        return digest(planes, planes.length) + digest(plane, plane.length) + (any ? 1 : 0);
     }
 
-    private long markPositive(Kernels kernels) {
-        int words = drawCounts();
-        return kernels.markPositive(wholes, Long.SIZE, words, marks) + digest(marks, words);
+    private long markAnyPlane(Kernels kernels) {
+        kernels.markAnyPlane(planes, Kernels.PLANE_WORDS, (1 + drawPlanes()) * Kernels.PLANE_WORDS, plane);
+        return digest(plane, plane.length);
     }
 
-    private long markShares(Kernels kernels) {
-        int words = drawCounts();
-        kernels.markShares(parts, wholes, Long.SIZE, words, random.nextInt(5), 4, marks);
-        return digest(marks, words);
-    }
-
-    /** Draws small counts, and returns how many words of them to use. */
-    private int drawCounts() {
+    /** Returns how many to use. */
+    private int drawPlanes() {
         long state = random.nextLong();
-        for (int i = 0; i < parts.length; i++) {
+        for (int i = 0; i < planes.length; i++) {
             state = state * 0x5851F42D4C957F2DL + 1;
-            parts[i] = (int) (state >>> 62);
-            wholes[i] = (int) (state >>> 50) & 7;
+            planes[i] = state;
         }
-        return random.nextInt(marks.length + 1);
+        return random.nextInt(MOST_PLANES + 1);
     }
 
     private long unpack(Kernels kernels) {
@@ -197,11 +197,7 @@ final class Drills {
         }
     }
 
-    private static int wordsOf(int count) {
-        return Math.ceilDiv(count, Long.SIZE);
-    }
-
-    private static long digest(long[] numbers, int count) {
+    static long digest(long[] numbers, int count) {
         long digest = count;
         for (int i = 0; i < count; i++) {
             digest = Long.rotateLeft(digest, 5) * 0x9E3779B97F4A7C15L + numbers[i];

@@ -12,6 +12,9 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
     /** Where a kernel says so, an array needs this many places past its values, which may be read or overwritten. */
     public static final int SPARE_LONGS = 8;
 
+    /** The words of a plane, which holds one bit of each of 1,024 numbers. Planes follow each other from the lowest bit up. */
+    public static final int PLANE_WORDS = 16;
+
     static final Kernels SCALAR = new Kernels();
 
     private static final long LOW_SEVENS = 0x7F7F7F7F7F7F7F7FL;
@@ -29,6 +32,10 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
     static void use(Kernels kernels) {
         best = kernels;
         replaceWith(kernels);
+    }
+
+    IntKernels ints() {
+        return IntKernels.SCALAR;
     }
 
     /** Puts the least and the greatest of values[from, to) in the first two places of {@code into}. */
@@ -176,45 +183,41 @@ public sealed class Kernels extends BitLoops permits VectorKernels {
         }
     }
 
-    /** Adds to the marked counts, which start at {@code first}. Those of a word with no mark need not exist. */
-    public void addMarked(long[] marks, int words, int delta, int[] counts, int first) {
-        for (int word = 0; word < words; word++) {
-            int start = first + word * Long.SIZE;
-            if (marks[word] == -1) {
-                for (int i = start; i < start + Long.SIZE; i++) {
-                    counts[i] += delta;
-                }
-                continue;
+    /**
+     * Adds numbers in planes to others that have at least as many, or subtracts them if {@code flip} is -1 and not 0. Gives
+     * the carries or borrows out of the last plane, in an array of just one plane, and says whether there are any.
+     */
+    public boolean addPlanes(
+            long[] terms, int from, int to, long flip, long[] sums, int start, int end, long[] carries) {
+        long any = 0;
+        for (int word = 0; word < PLANE_WORDS; word++) {
+            long carry = 0;
+            int at = start + word;
+            for (int source = from + word; source < to; source += PLANE_WORDS, at += PLANE_WORDS) {
+                long own = sums[at];
+                long term = terms[source];
+                sums[at] = own ^ term ^ carry;
+                carry = (term & carry) | ((own ^ flip) & (term | carry));
             }
-            for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
-                counts[start + Long.numberOfTrailingZeros(bits)] += delta;
+            for (; at < end; at += PLANE_WORDS) {
+                long own = sums[at];
+                sums[at] = own ^ carry;
+                carry &= own ^ flip;
             }
+            carries[word] = carry;
+            any |= carry;
         }
+        return any != 0;
     }
 
-    /** Marks those above 0 in whole words of counts from {@code first} on. Returns every bit that any of them has. */
-    public int markPositive(int[] counts, int first, int words, long[] marks) {
-        int anyBits = 0;
-        for (int word = 0; word < words; word++) {
-            long bits = 0;
-            for (int start = first + word * Long.SIZE, i = start + Long.SIZE - 1; i >= start; i--) {
-                bits = (bits << 1) | (-(long) counts[i] >>> 63);
-                anyBits |= counts[i];
+    /** Marks the numbers in planes[from, to) that are not 0, in an array of just one plane. */
+    public void markAnyPlane(long[] planes, int from, int to, long[] marks) {
+        for (int word = 0; word < PLANE_WORDS; word++) {
+            long any = 0;
+            for (int at = from + word; at < to; at += PLANE_WORDS) {
+                any |= planes[at];
             }
-            marks[word] = bits;
-        }
-        return anyBits;
-    }
-
-    /** Likewise marks the parts that are 0, or under a fraction of their wholes. The products must fit 31 bits. */
-    public void markShares(
-            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
-        for (int word = 0; word < words; word++) {
-            long bits = 0;
-            for (int start = first + word * Long.SIZE, i = start + Long.SIZE - 1; i >= start; i--) {
-                bits = (bits << 1) | (((parts[i] * denominator - wholes[i] * numerator) | (parts[i] - 1)) >>> 31);
-            }
-            marks[word] = bits;
+            marks[word] = any;
         }
     }
 }

@@ -8,8 +8,8 @@ import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.OR;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
-import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -29,12 +29,16 @@ final class VectorKernels extends Kernels {
 
     private static final Lanes PACKING = new Lanes(LANES);
     private static final Fours FOURS = new Fours();
-    private static final int[] LANE_BITS =
-            IntStream.range(0, 16).map(lane -> 1 << lane).toArray();
+    private static final IntKernels OF_INTS = new VectorIntKernels();
 
     /** Vectors of other sizes gain too little or are untried. */
     static Kernels ifSuited() {
         return LANES == 4 || LANES == 8 ? new VectorKernels() : SCALAR;
+    }
+
+    @Override
+    IntKernels ints() {
+        return OF_INTS;
     }
 
     @Override
@@ -197,47 +201,44 @@ final class VectorKernels extends Kernels {
     }
 
     @Override
-    public void addMarked(long[] marks, int words, int delta, int[] counts, int first) {
-        for (int word = 0; word < words; word++) {
-            long bits = marks[word];
-            for (int i = 0; bits != 0 && i < Long.SIZE; i += 2 * LANES) {
-                int at = first + word * Long.SIZE + i;
-                IntVector.fromArray(INTS, counts, at)
-                        .add(
-                                delta,
-                                IntVector.fromArray(INTS, LANE_BITS, 0)
-                                        .and((int) (bits >>> i))
-                                        .compare(NE, 0))
-                        .intoArray(counts, at);
+    public boolean addPlanes(
+            long[] terms, int from, int to, long flip, long[] sums, int start, int end, long[] carries) {
+        long any = 0;
+        for (int word = 0; word < PLANE_WORDS; word += LANES) {
+            any |= addColumn(terms, from + word, to, flip, sums, start + word, end, carries, word);
+        }
+        return any != 0;
+    }
+
+    private static long addColumn(
+            long[] terms, int from, int to, long flip, long[] sums, int start, int end, long[] carries, int word) {
+        LongVector carry = LongVector.zero(LONGS);
+        // Stepping by a variable keeps the compiler from unrolling, whose set-up takes longer than these few planes do.
+        int step = carries.length;
+        int at = start;
+        for (int source = from; source < to; source += step, at += step) {
+            LongVector own = LongVector.fromArray(LONGS, sums, at);
+            LongVector term = LongVector.fromArray(LONGS, terms, source);
+            own.lanewise(XOR, term).lanewise(XOR, carry).intoArray(sums, at);
+            carry = term.and(carry).or(own.lanewise(XOR, flip).and(term.or(carry)));
+        }
+        for (; at < end; at += step) {
+            LongVector own = LongVector.fromArray(LONGS, sums, at);
+            own.lanewise(XOR, carry).intoArray(sums, at);
+            carry = carry.and(own.lanewise(XOR, flip));
+        }
+        carry.intoArray(carries, word);
+        return carry.compare(NE, 0).toLong();
+    }
+
+    @Override
+    public void markAnyPlane(long[] planes, int from, int to, long[] marks) {
+        for (int word = 0; word < PLANE_WORDS; word += LANES) {
+            LongVector any = LongVector.zero(LONGS);
+            for (int at = from + word; at < to; at += marks.length) {
+                any = any.or(LongVector.fromArray(LONGS, planes, at));
             }
-        }
-    }
-
-    @Override
-    public int markPositive(int[] counts, int first, int words, long[] marks) {
-        IntVector anyBits = IntVector.zero(INTS);
-        long word = 0;
-        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
-            IntVector next = IntVector.fromArray(INTS, counts, first + i);
-            anyBits = anyBits.or(next);
-            word = (word >>> (2 * LANES)) | (next.compare(GT, 0).toLong() << (Long.SIZE - 2 * LANES));
-            marks[i >>> 6] = word;
-        }
-        return anyBits.reduceLanes(OR);
-    }
-
-    @Override
-    public void markShares(
-            int[] parts, int[] wholes, int first, int words, int numerator, int denominator, long[] marks) {
-        long word = 0;
-        for (int i = 0; i < words * Long.SIZE; i += 2 * LANES) {
-            long bits = IntVector.fromArray(INTS, wholes, first + i)
-                    .mul(numerator)
-                    .max(1)
-                    .compare(GT, IntVector.fromArray(INTS, parts, first + i).mul(denominator))
-                    .toLong();
-            word = (word >>> (2 * LANES)) | (bits << (Long.SIZE - 2 * LANES));
-            marks[i >>> 6] = word;
+            any.intoArray(marks, word);
         }
     }
 

@@ -16,7 +16,11 @@ import org.slf4j.LoggerFactory;
  * shows as allocation. See journal/vector-kernels.md.
  */
 public final class WarmUp {
-    /** A system property that keeps a node to the plain loops. */
+    /**
+     * A system property that keeps a node to the plain loops. That spares the second or two of compiling the vector ones, and
+     * loads no incubator module. It is off because readings then cost more CPU for good. Turn it on to train an AOT cache, which
+     * cannot hold that module, or to rule out a fault of the JVM's vector code. See journal/vector-kernels.md.
+     */
     public static final String PLAIN = "surety.plainKernels";
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

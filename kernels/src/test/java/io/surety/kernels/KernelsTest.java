@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +86,8 @@ class KernelsTest {
     @Test
     void everyVectorKernelHasADrillAndEveryDrillAVectorKernel() {
         var _ = WarmUp.load();
-        assertThat(Arrays.stream(VectorKernels.class.getDeclaredMethods())
+        assertThat(Stream.of(VectorKernels.class, VectorIntKernels.class)
+                        .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
                         .filter(method -> Modifier.isPublic(method.getModifiers()))
                         .map(Method::getName))
                 .containsExactlyInAnyOrderElementsOf(

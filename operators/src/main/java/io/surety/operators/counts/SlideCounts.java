@@ -5,10 +5,10 @@ import io.surety.operators.expression.Vector;
 import io.surety.platform.Buffers;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
-import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.KeyTable;
+import io.surety.storage.block.NarrowColumn;
 import io.surety.storage.block.Tiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,27 +26,19 @@ public final class SlideCounts {
         ValueCounter counter = buffers.of(ValueCounter.class, ValueCounter::new);
         counter.start(block.size());
         long failures = 0;
-        int column = plainColumnOf(measure, schema);
+        int column = Readings.plainColumnOf(measure, schema);
         for (Tiles tile = block.tiles(); tile.next(); ) {
-            if (column >= 0) {
-                tile.valuesLessZeros(column, (values, count) -> {
-                    counter.add(values, count);
-                    counter.addZeros(tile.size() - count);
-                });
+            NarrowColumn narrow = column < 0 ? null : tile.narrow(column);
+            if (narrow != null) {
+                counter.add(narrow.kept(), narrow.keptCount());
+                counter.addZeros(tile.size() - narrow.keptCount());
+            } else if (column >= 0) {
+                counter.add(tile.values(column), tile.size());
             } else {
                 failures += count(new Readings(schema, tile, keys).measure(measure, null), counter);
             }
         }
         return counter.finish(failures);
-    }
-
-    /** The block's column that a measure is, or -1. */
-    private static int plainColumnOf(Measure measure, StreamSchema schema) {
-        return measure.filter() == null
-                        && measure.value() instanceof Expression.Input input
-                        && !schema.keyColumns().contains(input.index())
-                ? input.index()
-                : -1;
     }
 
     /** Returns how many readings failed. */

@@ -1,8 +1,11 @@
 package io.surety.operators.counts;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,6 @@ final class ValueCounter {
     private static final int FEWEST_FOR_RADIX = 1 << 10;
     private static final int MOST_KEPT_OTHERS = 1 << 16;
 
-    /** The one at {@link #limit} takes the other values, which spares a branch that could not be predicted. */
     private byte[] counters = ByteArrays.EMPTY_ARRAY;
 
     /** A value for each time that its counter was full. */
@@ -29,6 +31,7 @@ final class ValueCounter {
 
     private final Planes planes = new Planes();
     private long[] marks = LongArrays.EMPTY_ARRAY;
+    private int[] small = IntArrays.EMPTY_ARRAY;
     private long[] others = LongArrays.EMPTY_ARRAY;
     private long[] spare = LongArrays.EMPTY_ARRAY;
     private int otherCount;
@@ -37,9 +40,9 @@ final class ValueCounter {
 
     void start(int expectedValues) {
         limit = Integer.highestOneBit(Math.clamp((long) COUNTERS_A_VALUE * expectedValues, 1, MOST_COUNTERS));
-        counters = ByteArrays.ensureCapacity(counters, limit + 1, 0);
+        counters = ByteArrays.ensureCapacity(counters, limit, 0);
         // This also brings them to the cache, far sooner than counting would.
-        Arrays.fill(counters, 0, limit + 1, (byte) 0);
+        Arrays.fill(counters, 0, limit, (byte) 0);
         carries.clear();
         otherCount = 0;
         zeros = 0;
@@ -50,23 +53,58 @@ final class ValueCounter {
     }
 
     void add(long[] values, int count) {
-        others = LongArrays.grow(others, otherCount + count, otherCount);
-        byte[] small = counters;
-        long[] rest = others;
-        int restCount = otherCount;
-        int end = limit;
+        makeRoom(count);
+        int smallCount = 0;
         for (int i = 0; i < count; i++) {
             long value = values[i];
-            int isOther = (int) ((value | (end - 1 - value)) >> 63);
-            int slot = ((int) value & ~isOther) | (end & isOther);
-            rest[restCount] = value;
-            restCount -= isOther;
-            if (++small[slot] == 0) {
-                small[slot] = 1;
-                carries.add(slot);
+            // No branch, since it could not be predicted.
+            int isOther = (int) ((value | (limit - 1 - value)) >>> 63);
+            small[smallCount] = (int) value;
+            others[otherCount + i - smallCount] = value;
+            smallCount += 1 - isOther;
+        }
+        otherCount += count - smallCount;
+        countSmall(smallCount);
+    }
+
+    /** The values need {@link IntKernels#SPARE} places. */
+    void add(int[] values, int count) {
+        makeRoom(count);
+        IntKernels kernels = IntKernels.best();
+        marks = LongArrays.grow(marks, Marks.wordsOf(count), 0);
+        int smallCount = kernels.markBetween(values, count, 0, limit - 1L, marks);
+        countSmall(kernels.compress(values, count, marks, 0, small, 0));
+        if (smallCount < count) {
+            Marks.invert(marks, count);
+            int rest = kernels.compress(values, count, marks, 0, small, 0);
+            for (int i = 0; i < rest; i++) {
+                others[otherCount + i] = small[i];
+            }
+            otherCount += rest;
+        }
+    }
+
+    private void makeRoom(int count) {
+        others = LongArrays.grow(others, otherCount + count, otherCount);
+        small = IntArrays.grow(small, count + IntKernels.SPARE, 0);
+    }
+
+    private void countSmall(int count) {
+        for (int i = countUntilFull(small, 0, count, counters);
+                i < count;
+                i = countUntilFull(small, i + 1, count, counters)) {
+            counters[small[i]] = 1;
+            carries.add(small[i]);
+        }
+    }
+
+    private static int countUntilFull(int[] values, int from, int to, byte[] counters) {
+        for (int i = from; i < to; i++) {
+            if (++counters[values[i]] == 0) {
+                return i;
             }
         }
-        otherCount = restCount;
+        return to;
     }
 
     /** Null if there was nothing to count. */

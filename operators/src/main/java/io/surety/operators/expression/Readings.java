@@ -21,6 +21,15 @@ public final class Readings {
         this.keys = keys;
     }
 
+    /** The block's column that a measure is, or -1. */
+    public static int plainColumnOf(Measure measure, StreamSchema schema) {
+        return measure.filter() == null
+                        && measure.value() instanceof Input input
+                        && !schema.keyColumns().contains(input.index())
+                ? input.index()
+                : -1;
+    }
+
     public Vector evaluate(Expression expression) {
         return new Evaluator(tile.size(), this::column).evaluate(expression);
     }

@@ -268,17 +268,13 @@ final class BlockWindow {
         public Bookmark read(long slide, Bookmark from, Slice slice, Consumer<GroupedValues> sink) {
             return readStretch(slide, from, slice, tile -> {
                 int[] groups = grouping.groupsOf(tile, measuring.valueGroups(tile, slice), 0);
-                sink.accept(measuring.select(tile, groups, measuring.evaluate(measure, tile, slice)));
+                sink.accept(measuring.read(measure, tile, groups, slice));
             });
         }
 
         @Override
         public Bookmark readByKey(long slide, Bookmark from, Slice slice, Consumer<GroupedValues> sink) {
-            return readStretch(
-                    slide,
-                    from,
-                    slice,
-                    tile -> sink.accept(measuring.select(tile, null, measuring.evaluate(measure, tile, slice))));
+            return readStretch(slide, from, slice, tile -> sink.accept(measuring.read(measure, tile, null, slice)));
         }
 
         @Override
@@ -341,14 +337,19 @@ final class BlockWindow {
             touched.addAll(Measuring.orKeys(groups, tile), tile.size());
         }
         for (Map.Entry<Measure, Takers> entry : takersByMeasure.entrySet()) {
-            Vector values = measuring.evaluate(entry.getKey(), tile, slice);
-            if (!values.allValues()) {
-                countFailures(values, Measuring.orKeys(groups, tile), delta, failuresOf(entry.getKey()));
-            }
-            GroupedValues readings = measuring.select(tile, groups, values);
             Feeding feeding = entry.getValue().feeding;
+            GroupedValues readings = measuring.plain(entry.getKey(), tile, groups);
+            GroupedValues byKey = readings;
+            if (readings == null) {
+                Vector values = measuring.evaluate(entry.getKey(), tile, slice);
+                if (!values.allValues()) {
+                    countFailures(values, Measuring.orKeys(groups, tile), delta, failuresOf(entry.getKey()));
+                }
+                readings = measuring.select(tile, groups, values);
+                byKey = groups == null || feeding == null ? readings : measuring.select(tile, null, values);
+            }
             if (feeding != null) {
-                feeding.accept(groups == null ? readings : measuring.select(tile, null, values));
+                feeding.accept(byKey);
             }
             for (Accumulator accumulator : entry.getValue().accumulators) {
                 if (delta > 0) {

@@ -53,6 +53,18 @@ final class Measuring {
         return values;
     }
 
+    /** A measure's readings, if each key is its own group and they are simply a column of the tile. Then none can fail. */
+    @Nullable
+    GroupedValues plain(Measure measure, Tiles tile, int @Nullable [] groups) {
+        int column = groups == null && plan.where() == null ? Readings.plainColumnOf(measure, blocks.schema()) : -1;
+        return column < 0 ? null : GroupedValues.ofColumn(tile, column);
+    }
+
+    GroupedValues read(Measure measure, Tiles tile, int @Nullable [] groups, Slice slice) {
+        GroupedValues plain = plain(measure, tile, groups);
+        return plain == null ? select(tile, groups, evaluate(measure, tile, slice)) : plain;
+    }
+
     /** Leaves out the readings that have no value. */
     GroupedValues select(Tiles tile, int @Nullable [] groupsOrNull, Vector values) {
         if (groupsOrNull == null && values.allValues() && !values.isText()) {

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
 import io.surety.storage.HeapSize;
 import java.util.Arrays;
@@ -85,6 +86,15 @@ final class OpenTile {
     /** If not, the column may still be all zeros. */
     boolean isZero(int position) {
         return lows[position] == null;
+    }
+
+    /** Copies the values of a column's keys that are present, if it has low halves alone, and says whether it has. */
+    boolean copyPresent(int position, int[] into) {
+        int[] low = lows[position];
+        // Whole words need no spare places.
+        return low != null
+                && highs[position] == null
+                && IntKernels.best().compress(low, Tiles.KEYS, present, 0, into, 0) > 0;
     }
 
     /** Copies all of a column's places. */

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
 import io.surety.protocol.bytes.BitPacking;
@@ -23,6 +24,7 @@ final class Sealer {
     /** Most seconds of a sparse stream are smaller than these arrays. */
     private static final class Memory {
         final long[] values = new long[2 * Tiles.KEYS];
+        final int[] ints = new int[2 * Tiles.KEYS];
         final int[] firstRows = new int[Tiles.KEYS];
     }
 
@@ -43,6 +45,7 @@ final class Sealer {
     private final IntArrayList extras = new IntArrayList();
     private OpenTile tile;
     private long[] values;
+    private int[] ints;
 
     private Sealer(BlockColumns layout, PlacedRows placed, ListedRows listed, Buffers buffers) {
         this.layout = layout;
@@ -53,6 +56,7 @@ final class Sealer {
         tile = empty;
         Memory memory = buffers.of(Memory.class, Memory::new);
         values = memory.values;
+        ints = memory.ints;
         firstRows = memory.firstRows;
     }
 
@@ -166,12 +170,23 @@ final class Sealer {
         out.putVarint(firsts).putVarint(extras.size());
         writeKeys(firsts);
         for (int position = 0; position < layout.count(); position++) {
-            if (anyListed || !tile.isZero(position)) {
+            if (!anyListed && tile.copyPresent(position, ints)) {
+                codec.write(out, ints, firsts);
+            } else if (anyListed || !tile.isZero(position)) {
                 gather(position, firsts);
-                codec.write(out, values, firsts + extras.size());
+                writeGathered(firsts + extras.size());
             } else {
                 TileColumn.writeZeros(out);
             }
+        }
+    }
+
+    private void writeGathered(int rows) {
+        ints = IntArrays.grow(ints, rows + IntKernels.SPARE, 0);
+        if (Kernels.best().narrow(values, 0, rows, 0, ints, 0)) {
+            codec.write(out, ints, rows);
+        } else {
+            codec.write(out, values, rows);
         }
     }
 

@@ -1,11 +1,14 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import io.surety.protocol.bytes.BitLoops;
 import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
@@ -20,28 +23,46 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * that it indexes.
  */
 public final class TileColumn {
-    private static final int ZEROS = Long.SIZE + 1;
+    static final int ZEROS = Long.SIZE + 1;
 
     private final long[] extremes = new long[2];
     private long[] kept = LongArrays.EMPTY_ARRAY;
+    private int[] keptInts = IntArrays.EMPTY_ARRAY;
     private long[] marks = LongArrays.EMPTY_ARRAY;
 
     /** Writes the first {@code count} values, of which there is at least one. */
     public void write(ByteWriter out, long[] values, int count) {
         Kernels kernels = Kernels.best();
         kernels.extremes(values, 0, count, extremes);
-        if (extremes[0] <= 0 && extremes[1] >= 0 && width() > 1) {
+        if (mayHaveZeros()) {
             fit(count);
             int others = kernels.markOthers(values, count, 0, marks);
-            // A bitmap slows decoding, so it must save twice its size.
-            if ((long) (count - others) * width() > 2L * Long.SIZE * wordsOf(count)) {
-                BitPacking.pack(out.putByte(ZEROS), marks, 0, wordsOf(count), 0, Long.SIZE);
+            if (bitmapPays(count - others, count)) {
+                BitPacking.pack(out.putByte(ZEROS), marks, 0, Marks.wordsOf(count), 0, Long.SIZE);
                 kernels.extremes(kept, 0, kernels.compress(values, count, marks, kept), extremes);
                 writePlain(out, kept, others);
                 return;
             }
         }
         writePlain(out, values, count);
+    }
+
+    /** Gives the same bytes sooner. The values need {@link IntKernels#SPARE} places. */
+    public void write(ByteWriter out, int[] values, int count) {
+        IntKernels kernels = IntKernels.best();
+        kernels.extremes(values, count, extremes);
+        int words = Marks.wordsOf(count);
+        marks = LongArrays.grow(marks, words, 0);
+        if (!mayHaveZeros() || !bitmapPays(kernels.markBetween(values, count, 0, 0, marks), count)) {
+            writePlain(out, values, count);
+            return;
+        }
+        Marks.invert(marks, count);
+        BitPacking.pack(out.putByte(ZEROS), marks, 0, words, 0, Long.SIZE);
+        keptInts = IntArrays.grow(keptInts, count + IntKernels.SPARE, 0);
+        int others = kernels.compress(values, count, marks, 0, keptInts, 0);
+        kernels.extremes(keptInts, others, extremes);
+        writePlain(out, keptInts, others);
     }
 
     static void writeZeros(ByteWriter out) {
@@ -75,6 +96,15 @@ public final class TileColumn {
         in.skip(BitLoops.packedBytes(others, width));
     }
 
+    private boolean mayHaveZeros() {
+        return extremes[0] <= 0 && extremes[1] >= 0 && width() > 1;
+    }
+
+    /** A bitmap slows decoding, so it must save twice its size. */
+    private boolean bitmapPays(int zeros, int count) {
+        return (long) zeros * width() > 2L * Long.SIZE * Marks.wordsOf(count);
+    }
+
     private int width() {
         return BitLoops.widthOf(extremes[1] - extremes[0]);
     }
@@ -83,15 +113,35 @@ public final class TileColumn {
         BitPacking.pack(out.putByte(width()).putSigned(extremes[0]), values, 0, count, extremes[0], width());
     }
 
+    private void writePlain(ByteWriter out, int[] values, int count) {
+        out.putByte(width()).putSigned(extremes[0]);
+        int length = BitLoops.packedBytes(count, width());
+        if (length > 0) {
+            IntKernels.best()
+                    .pack(
+                            values,
+                            count,
+                            (int) extremes[0],
+                            width(),
+                            out.reserve(length + IntKernels.SPARE),
+                            out.size());
+            out.resize(out.size() + length);
+        }
+    }
+
     private static void readPlain(ByteReader in, int width, long[] into, int count) {
         BitPacking.unpack(in, into, 0, count, in.getSigned(), width);
     }
 
-    /** Returns how many rows are marked. */
     private int readMarks(ByteReader in, int count) {
         fit(count);
+        return readMarks(in, count, marks);
+    }
+
+    /** Returns how many rows are marked. */
+    static int readMarks(ByteReader in, int count, long[] marks) {
         int marked = 0;
-        for (int word = 0; word < wordsOf(count); word++) {
+        for (int word = 0; word < Marks.wordsOf(count); word++) {
             marks[word] = in.getLong();
             marked += Long.bitCount(marks[word]);
         }
@@ -104,11 +154,7 @@ public final class TileColumn {
     private void fit(int count) {
         if (kept.length < count + Kernels.SPARE_LONGS) {
             kept = new long[Math.max(count, kept.length + kept.length / 4) + Kernels.SPARE_LONGS];
-            marks = new long[wordsOf(kept.length)];
         }
-    }
-
-    private static int wordsOf(int count) {
-        return Math.ceilDiv(count, Long.SIZE);
+        marks = LongArrays.grow(marks, Marks.wordsOf(count), 0);
     }
 }

@@ -1,5 +1,7 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.IntKernels;
+import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.BitPacking;
@@ -7,7 +9,7 @@ import io.surety.protocol.bytes.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Tiles {
     public static final int KEYS = 1 << BlockFormat.KEY_BITS;
     public static final int WORDS = KEYS / Long.SIZE;
+
+    private static final int NONE = -1;
+    private static final int[] PLACES =
+            IntStream.range(0, KEYS + IntKernels.SPARE).toArray();
 
     private final BlockColumns layout;
     private final long slide;
@@ -40,6 +46,9 @@ public final class Tiles {
 
     private int[] keyIds = IntArrays.EMPTY_ARRAY;
     private long[] extraKeys = LongArrays.EMPTY_ARRAY;
+    private final NarrowColumn narrow = new NarrowColumn();
+    private int narrowed = NONE;
+    private boolean fits;
     private int index;
     private int firsts;
     private int size;
@@ -98,9 +107,9 @@ public final class Tiles {
     /** Each row's id in the partition's {@link KeyTable}. */
     public int[] keyIds() {
         if (!decoded[columns.length]) {
-            keyIds = IntArrays.grow(keyIds, size, 0);
+            keyIds = IntArrays.grow(keyIds, size + IntKernels.SPARE, 0);
             int firstId = number() * KEYS;
-            listPresent(firstId);
+            var _ = IntKernels.best().compress(PLACES, KEYS, present, firstId, keyIds, 0);
             for (int row = firsts; row < size; row++) {
                 keyIds[row] = firstId + (int) extraKeys[row - firsts];
             }
@@ -114,15 +123,14 @@ public final class Tiles {
         return columnAt(layout.positionOf(column));
     }
 
-    /** Hands over a value column in no order, less any number of its zeros. That is quicker than {@link #values}. */
-    public void valuesLessZeros(int column, ObjIntConsumer<long[]> valuesAndCount) {
-        int position = layout.positionOf(column);
-        if (decoded[position] || column == layout.timeColumn()) {
-            valuesAndCount.accept(columnAt(position), size);
-        } else {
-            long[] values = arrayFor(position);
-            valuesAndCount.accept(values, codec.readWithoutZeros(readerAt(position), values, size));
+    /** Such a column in a form that is far quicker to count and compare, or null if it has none. It holds one at a time. */
+    public @Nullable NarrowColumn narrow(int column) {
+        if (narrowed != column) {
+            narrowed = NONE;
+            fits = column != layout.timeColumn() && narrow.read(readerAt(layout.positionOf(column)), size);
+            narrowed = column;
         }
+        return fits ? narrow : null;
     }
 
     /** DUPLICATE or CONFLICT if one of these tiles holds the identity of a row, otherwise null. Moves the cursor. */
@@ -132,10 +140,7 @@ public final class Tiles {
         if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
             return null;
         }
-        int saved = Long.bitCount(present[word] & ((1L << keyId) - 1));
-        for (int before = 0; before < word; before++) {
-            saved += Long.bitCount(present[before]);
-        }
+        int saved = Marks.countBefore(present, keyId % KEYS);
         if (compareMoments(saved, batch, row) != 0) {
             saved = findExtra(keyId % KEYS, batch, row);
         }
@@ -179,6 +184,7 @@ public final class Tiles {
             return false;
         }
         Arrays.fill(decoded, false);
+        narrowed = NONE;
         ByteReader in = new ByteReader(bytes);
         in.skip(directory.startAt(index) - offset);
         firsts = in.getCount(KEYS);
@@ -207,21 +213,6 @@ public final class Tiles {
     private void readKeys(ByteReader in, int count) {
         extraKeys = LongArrays.grow(extraKeys, count, 0);
         BitPacking.unpack(in, extraKeys, 0, count, 0, BlockFormat.KEY_BITS);
-    }
-
-    private void listPresent(int firstId) {
-        int[] ids = keyIds;
-        if (firsts == KEYS) {
-            for (int row = 0; row < KEYS; row++) {
-                ids[row] = firstId + row;
-            }
-            return;
-        }
-        for (int word = 0, row = 0; word < WORDS; word++) {
-            for (long bits = present[word]; bits != 0; bits &= bits - 1) {
-                ids[row++] = firstId + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-        }
     }
 
     private long[] columnAt(int position) {

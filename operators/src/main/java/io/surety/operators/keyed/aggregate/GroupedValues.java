@@ -1,6 +1,9 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.storage.block.NarrowColumn;
 import io.surety.storage.block.Tiles;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /** The readings of one tile that count for an aggregate. The arrays are borrowed, and may be longer than the size. */
@@ -13,6 +16,9 @@ public final class GroupedValues {
     private String[] texts = NO_TEXTS;
     private @Nullable Tiles wholeTile;
 
+    /** The column of the whole tile that has the values, or -1. */
+    private int column = -1;
+
     public GroupedValues(int size, int[] groups, long[] values) {
         this.size = size;
         this.groups = groups;
@@ -21,8 +27,15 @@ public final class GroupedValues {
 
     /** All of a tile's readings, with each key as a group. */
     public static GroupedValues ofWholeTile(Tiles tile, long[] values) {
-        GroupedValues readings = new GroupedValues(tile.size(), new int[0], values);
+        GroupedValues readings = new GroupedValues(tile.size(), IntArrays.EMPTY_ARRAY, values);
         readings.wholeTile = tile;
+        return readings;
+    }
+
+    /** The same for one of its columns, which is decoded only as far as it is asked for. */
+    public static GroupedValues ofColumn(Tiles tile, int column) {
+        GroupedValues readings = ofWholeTile(tile, LongArrays.EMPTY_ARRAY);
+        readings.column = column;
         return readings;
     }
 
@@ -42,7 +55,18 @@ public final class GroupedValues {
     }
 
     public long[] values() {
-        return values;
+        return wholeTile == null || column < 0 ? values : wholeTile.values(column);
+    }
+
+    /** The values in a quicker form, if they have it. Its rows' ids are then the {@link #groups}. */
+    public @Nullable NarrowColumn narrow() {
+        return wholeTile == null || column < 0 ? null : wholeTile.narrow(column);
+    }
+
+    /** For a few rows, this is quicker than {@link #values}. */
+    public long valueAt(int row) {
+        NarrowColumn narrow = narrow();
+        return narrow == null ? values()[row] : narrow.get(row);
     }
 
     /** In place of the value, where that is text. */

@@ -20,13 +20,13 @@ final class Finds {
     }
 
     /** Takes up to a page of entries. */
-    void take(Places places, long[] entries, int from, int to) {
+    void take(Places places, int[] entries, int from, int to) {
         long first = places.startOf(after + 1);
         long last = places.startOf(through + 1) - 1;
         int mask = places.idMask();
         int count = 0;
         for (int i = from; i < to; i++) {
-            ids[count] = (int) entries[i] & mask;
+            ids[count] = entries[i] & mask;
             count += (int) (~((entries[i] - first) | (last - entries[i])) >>> 63);
         }
         looked += to - from;

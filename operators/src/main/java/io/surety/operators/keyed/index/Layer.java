@@ -31,8 +31,7 @@ final class Layer {
             places = Places.from(slide, idLimit);
         }
         for (ValueSet.Range range : values.ranges()) {
-            recent.add(
-                    readings, workspace.mark(readings.values(), readings.size(), range), (int) places.startOf(slide));
+            recent.add(readings, range, (int) places.startOf(slide), workspace);
         }
         return written;
     }

@@ -147,7 +147,7 @@ final class Period {
             @Override
             public void accept(GroupedValues readings) {
                 if (sampling) {
-                    sample.offer(readings.values(), readings.size());
+                    sample.offer(readings);
                 }
                 for (Layer layer : fed) {
                     // If this task fails before the stretch is over, the layer must serve no other.

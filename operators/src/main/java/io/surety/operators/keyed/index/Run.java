@@ -1,10 +1,11 @@
 package io.surety.operators.keyed.index;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
 import io.surety.platform.Crc32c;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.block.TileColumn;
 
 /**
  * Entries on disk in order of value: pages, and then a directory of them. The directory has each page's checksum, and
@@ -56,32 +57,23 @@ final class Run {
     }
 
     /** Writes entries that are sorted by value. */
-    static Run write(IndexFile file, Places places, long[] values, int[] entries, int size, ByteWriter out) {
-        int anyBits = 0;
-        for (int i = 0; i < size; i++) {
-            anyBits |= entries[i];
-        }
-        int width = Kernels.widthOf(anyBits);
+    static Run write(IndexFile file, Places places, Entries entries, Workspace workspace) {
+        int size = entries.size();
+        int width = entries.placeBits();
         ByteWriter directory = new ByteWriter();
-        long[] wide = new long[Math.min(size, PAGE)];
+        ByteWriter out = workspace.writer;
         out.resize(0);
         for (int from = 0; from < size; from += PAGE) {
             int count = Math.min(PAGE, size - from);
             int start = out.size();
-            for (int i = 0; i < count; i++) {
-                wide[i] = entries[from + i];
-            }
-            int length = Kernels.packedBytes(count, width);
-            Kernels.pack(wide, 0, count, 0, width, out.reserve(length + Kernels.SPARE_BYTES), start);
-            out.resize(start + length);
-            PackedLongs.write(out, values, from, count);
-            directory.putLong(values[from + count - 1]).putInt(out.size());
+            entries.write(out, from, count, width, workspace);
+            directory.putLong(entries.valueAt(from + count - 1)).putInt(out.size());
             directory.putInt(Crc32c.of(out.reserve(0), start, out.size() - start));
         }
         int pageBytes = out.size();
         int checksum = Crc32c.of(directory.reserve(0), 0, directory.size());
         long start = file.append(out.putRaw(directory.reserve(0), 0, directory.size()));
-        Run run = new Run(file, new Address(places, width, size, values[0], start, pageBytes, checksum));
+        Run run = new Run(file, new Address(places, width, size, entries.valueAt(0), start, pageBytes, checksum));
         run.takeDirectory(new ByteReader(directory.toBytes()));
         return run;
     }
@@ -133,12 +125,12 @@ final class Run {
     }
 
     /** Decodes a fetched page, and returns its size. */
-    int decode(int page, byte[] bytes, int offset, long[] values, long[] entries) {
+    int decode(int page, byte[] bytes, int offset, long[] values, int[] entries, TileColumn codec) {
         ByteReader in = file.checked(bytes, offset, ends[page] - offsetOf(page), checksums[page]);
         int count = Math.min(PAGE, address.size - page * PAGE);
         int at = in.skip(Kernels.packedBytes(count, address.placeBits));
-        Kernels.best().unpack(bytes, at, 0, address.placeBits, entries, 0, count);
-        PackedLongs.read(in, values, 0, count);
+        IntKernels.best().unpack(bytes, at, 0, address.placeBits, entries, count);
+        codec.read(in, values, count);
         return count;
     }
 

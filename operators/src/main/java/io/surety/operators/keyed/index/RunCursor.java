@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.index;
 
+import io.surety.kernels.IntKernels;
 import io.surety.storage.HeapSize;
 
 /** One threshold's place in a run. It keeps that page decoded, so a small move reads nothing. */
@@ -9,7 +10,7 @@ final class RunCursor {
 
     private final Run run;
     private final long[] values;
-    private final long[] entries;
+    private final int[] entries;
     private int page = -1;
     private int size;
     private int at;
@@ -22,7 +23,7 @@ final class RunCursor {
         this.run = run;
         places = run.address().places();
         values = new long[Math.min(Run.PAGE, run.address().size())];
-        entries = new long[values.length];
+        entries = new int[values.length + IntKernels.SPARE];
     }
 
     /** Finds the entries in [low, high], and stays at the end that the threshold is moving to. */
@@ -47,7 +48,8 @@ final class RunCursor {
             run.fetch(from, from + count, bytes);
             for (int i = 0; i < count; i++) {
                 int next = upwards ? from + i : from + count - 1 - i;
-                size = run.decode(next, bytes, run.offsetOf(next) - run.offsetOf(from), values, entries);
+                size = run.decode(
+                        next, bytes, run.offsetOf(next) - run.offsetOf(from), values, entries, workspace.codec);
                 page = next;
                 at = 0;
                 least = values[0];
@@ -62,7 +64,7 @@ final class RunCursor {
     }
 
     long heapBytes() {
-        return OBJECT_BYTES + 2 * HeapSize.of(values);
+        return OBJECT_BYTES + HeapSize.of(values) + HeapSize.of(entries);
     }
 
     /** Walks from where the last move ended, which touches fewer cache lines than a binary search. */

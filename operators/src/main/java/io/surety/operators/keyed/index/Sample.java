@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.index;
 
+import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
@@ -18,10 +19,11 @@ final class Sample {
     private Ranking ranking = Ranking.EMPTY;
     private long seenWhenRanked;
 
-    void offer(long[] more, int count) {
+    void offer(GroupedValues more) {
+        int count = more.size();
         for (long next = nextPlace(); next < seen + count; next = nextPlace()) {
             values = LongArrays.grow(values, size + 1);
-            values[size++] = more[(int) (next - seen)];
+            values[size++] = more.valueAt((int) (next - seen));
             if (size == CAPACITY) {
                 halve();
             }

@@ -115,7 +115,7 @@ public final class Search {
         Places places = new Places(slide, Places.BITS);
         bookmark = window.readByKey(slide, bookmark, slice, readings -> {
             for (ValueSet.Range range : unindexed.ranges()) {
-                scanned.add(readings, workspace.mark(readings.values(), readings.size(), range), 0);
+                scanned.add(readings, range, 0, workspace);
                 scanned.find(range, places, finds, workspace);
                 scanned.clear();
             }

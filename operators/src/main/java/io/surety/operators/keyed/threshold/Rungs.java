@@ -43,7 +43,7 @@ final class Rungs {
     long growingBytes() {
         long bytes = 0;
         for (Tally tally : ready.values()) {
-            bytes += tally.carriedBytes();
+            bytes += tally.extraBytes(groupLimit);
         }
         return bytes;
     }

@@ -7,34 +7,35 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Quantile;
+import io.surety.storage.block.Tiles;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
  * How many of each group's readings are at most a pivot, and so whether its quantile is above the pivot. Verdicts are
- * reached once for all of a result's readings.
+ * reached once for all of a result's readings, a tile of groups at a time.
  */
 final class Sides {
-    static final int BYTES_PER_GROUP = 2 * Tally.BYTES_PER_GROUP + 1 + GroupSet.BYTES_PER_GROUP;
+    static final int BYTES_PER_GROUP = 2 * Tally.BYTES_PER_GROUP + 1;
 
     private static final int BILLION = 1_000_000_000;
-    private static final int SWEPT_WORDS = 16;
+    private static final int WORDS = Kernels.PLANE_WORDS;
 
-    private final Quantile quantile;
     // The quantile as a fraction in its lowest terms.
     private final int numerator;
     private final int denominator;
-    private final GroupSet crossed = new GroupSet();
+
     private final Tally total = new Tally();
     private final Tally atMost = new Tally();
-    private final long[] sweptPresent = new long[SWEPT_WORDS];
-    private final long[] sweptAbove = new long[SWEPT_WORDS];
+    private final long[] anyReading = new long[WORDS];
+    private final long[] anyAtMost = new long[WORDS];
+    private long[] difference = {};
     private long[] present = {};
     private long[] above = {};
     private int groupLimit;
 
     Sides(Quantile quantile) {
-        this.quantile = quantile;
         int common = BigInteger.valueOf(quantile.billionths())
                 .gcd(BigInteger.valueOf(BILLION))
                 .intValue();
@@ -46,13 +47,12 @@ final class Sides {
         groupLimit = newGroupLimit;
         total.grow(groupLimit);
         atMost.grow(groupLimit);
-        present = Arrays.copyOf(present, Math.ceilDiv(groupLimit, Long.SIZE));
+        present = Arrays.copyOf(present, Math.ceilDiv(groupLimit, Tiles.KEYS) * WORDS);
         above = Arrays.copyOf(above, present.length);
-        crossed.grow(groupLimit);
     }
 
     long growingBytes() {
-        return total.carriedBytes() + atMost.carriedBytes();
+        return total.extraBytes(groupLimit) + atMost.extraBytes(groupLimit);
     }
 
     boolean isEmpty(int group) {
@@ -70,66 +70,41 @@ final class Sides {
 
     /** Notes that the pivot rose past a reading of each of these groups, or fell past it if {@code delta} is -1. */
     void cross(int[] groups, int count, int delta) {
-        atMost.add(groups, count, delta);
-        crossed.addAll(groups, count);
+        atMost.step(groups, count, delta);
     }
 
     /** Puts the pivot where these counts were taken. */
     void jumpTo(Tally counts) {
         atMost.copy(counts);
-        crossed.addEverything();
     }
 
     /** Puts the pivot below every value. */
     void jumpToBottom() {
         atMost.clear();
-        crossed.addEverything();
     }
 
-    /** Brings the verdicts of the touched and crossed groups up to date, and adds those that change. */
-    void judge(GroupSet touched, GroupSet changed) {
-        crossed.addAll(touched);
-        if (crossed.size() == groupLimit) {
-            for (int word = 0; word < present.length; word += SWEPT_WORDS) {
-                sweep(word, Math.min(SWEPT_WORDS, present.length - word), changed);
+    /** Brings the verdicts up to date, and adds the groups whose verdicts change. */
+    void judge(GroupSet changed) {
+        for (int tile = 0; tile < present.length / WORDS; tile++) {
+            boolean counted = total.takeChanged(tile);
+            if (atMost.takeChanged(tile) || counted) {
+                judge(tile, changed);
             }
-        } else {
-            for (int i = 0; i < crossed.size(); i++) {
-                judge(crossed.get(i), changed);
-            }
-        }
-        boolean busy = touched.size() == groupLimit;
-        crossed.clear();
-        if (busy) {
-            // The next slide is likely to touch every group too, so noting those that are crossed would be wasted.
-            crossed.addEverything();
         }
     }
 
-    private void judge(int group, GroupSet changed) {
-        long count = total.get(group);
-        long bit = 1L << group;
-        int word = group >>> 6;
-        boolean isAbove = count > 0 && atMost.get(group) < quantile.rank(count);
-        set(word, (present[word] & ~bit) | (count > 0 ? bit : 0), (above[word] & ~bit) | (isAbove ? bit : 0), changed);
-    }
-
-    private void sweep(int firstWord, int words, GroupSet changed) {
-        int[] parts = atMost.narrow();
-        int[] wholes = total.narrow();
-        int first = firstWord * Long.SIZE;
-        if (parts != null && wholes != null) {
-            long anyBits = Kernels.best().markPositive(wholes, first, words, sweptPresent);
-            if (anyBits * denominator <= Integer.MAX_VALUE) {
-                Kernels.best().markShares(parts, wholes, first, words, numerator, denominator, sweptAbove);
-                for (int i = 0; i < words; i++) {
-                    set(firstWord + i, sweptPresent[i], sweptAbove[i] & sweptPresent[i], changed);
-                }
-                return;
-            }
-        }
-        for (int group = first; group < Math.min(groupLimit, first + words * Long.SIZE); group++) {
-            judge(group, changed);
+    /** A quantile is above the pivot if the readings at most that are none, or under its share of them all. */
+    private void judge(int tile, GroupSet changed) {
+        int signPlane = Math.max(total.depth(), atMost.depth()) + Kernels.widthOf(denominator);
+        difference = LongArrays.grow(difference, (signPlane + 1) * WORDS, 0);
+        Arrays.fill(difference, 0);
+        atMost.addTimes(tile, denominator, difference, signPlane + 1);
+        total.addTimes(tile, -numerator, difference, signPlane + 1);
+        total.markPositive(tile, anyReading);
+        atMost.markPositive(tile, anyAtMost);
+        for (int word = 0; word < WORDS; word++) {
+            long isAbove = anyReading[word] & (difference[signPlane * WORDS + word] | ~anyAtMost[word]);
+            set(tile * WORDS + word, anyReading[word], isAbove, changed);
         }
     }
 
@@ -153,11 +128,13 @@ final class Sides {
 
     /** The first format has the counts at most the pivot, and then those above it. */
     void restoreFirstFormat(ByteReader in) {
-        long[] counts = new long[groupLimit];
-        PackedLongs.read(in, counts, 0, groupLimit);
-        atMost.addEach(0, counts, groupLimit);
-        total.addEach(0, counts, groupLimit);
-        PackedLongs.read(in, counts, 0, groupLimit);
-        total.addEach(0, counts, groupLimit);
+        long[] lower = new long[groupLimit];
+        long[] higher = new long[groupLimit];
+        PackedLongs.read(in, lower, 0, groupLimit);
+        PackedLongs.read(in, higher, 0, groupLimit);
+        for (int group = 0; group < groupLimit; group++) {
+            atMost.add(group, lower[group]);
+            total.add(group, lower[group] + higher[group]);
+        }
     }
 }

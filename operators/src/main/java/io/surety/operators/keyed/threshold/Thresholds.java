@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
  * counted against a pivot, which follows the threshold by finding the readings between the two.
  */
 public final class Thresholds implements Restorable {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     /** A move is a leap if it crosses this share of the window, and several times the readings that came since the last. */
     private static final double LEAP_SHARE = 1 / 16.0;
@@ -192,7 +192,7 @@ public final class Thresholds implements Restorable {
 
     @Override
     public void findChanged(GroupSet touched, GroupSet changed) {
-        sides.judge(touched, changed);
+        sides.judge(changed);
     }
 
     public void close() {
@@ -218,7 +218,7 @@ public final class Thresholds implements Restorable {
             return;
         }
         if (in.getVarint() != FORMAT) {
-            throw new MalformedBytesException("a threshold's checkpoint is of a later release");
+            throw new MalformedBytesException("a threshold's checkpoint is of another release");
         }
         hasPivot = in.getBoolean();
         readingCount = in.getVarint();

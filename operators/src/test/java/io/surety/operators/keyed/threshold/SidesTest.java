@@ -55,8 +55,7 @@ class SidesTest {
     private static boolean isAbove(Sides sides) {
         GroupSet groups = new GroupSet();
         groups.grow(2);
-        groups.addEverything();
-        sides.judge(groups, groups);
+        sides.judge(groups);
         assertThat(sides.isEmpty(0)).isTrue();
         return sides.isAbove(1);
     }
