@@ -53,14 +53,19 @@ final class Records {
     /** Checks and joins the chunks that hold {@code length} bytes from the start of a chunk. Null if one is damaged. */
     static byte @Nullable [] readChunks(ByteReader in, long slide, int firstChunk, int length) {
         byte[] value = new byte[length];
+        return joinChunks(in, slide, firstChunk, length, value) ? value : null;
+    }
+
+    /** The same into an array, which may be the reader's own. False if one is damaged. */
+    static boolean joinChunks(ByteReader in, long slide, int firstChunk, int length, byte[] into) {
         for (int offset = 0, chunk = firstChunk; offset < length; offset += CHUNK_BYTES, chunk++) {
             int chunkBytes = Math.min(CHUNK_BYTES, length - offset);
             int start = in.skip(chunkBytes);
             if (in.getInt() != Checksum.of(in.array(), start, chunkBytes, slide, chunk)) {
-                return null;
+                return false;
             }
-            System.arraycopy(in.array(), start, value, offset, chunkBytes);
+            System.arraycopy(in.array(), start, into, offset, chunkBytes);
         }
-        return value;
+        return true;
     }
 }

@@ -5,7 +5,6 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +156,8 @@ final class Segment {
             while (last + 1 < end && index.endPosition(last + 1) - start <= batchBytes) {
                 last++;
             }
-            ByteReader in = read(start, index.endPosition(last) - start);
+            int length = index.endPosition(last) - start;
+            ByteReader in = read(start, length, Scratch.writer(loop.buffers(), length));
             if (in == null && last == item) {
                 return item;
             } else if (in == null) {
@@ -177,17 +177,15 @@ final class Segment {
         return end;
     }
 
-    /** Bytes [from, to) of an item's value, or null if they are damaged. */
-    byte @Nullable [] readPart(int item, int from, int to) {
+    /** Replaces a buffer's bytes by the whole chunks around bytes [from, to) of an item's value. False if they are damaged. */
+    boolean readChunks(int item, int from, int to, ByteWriter into) {
         int firstChunk = from / Records.CHUNK_BYTES;
         int start = firstChunk * Records.CHUNK_BYTES;
         int end = Math.min(index.length(item), Math.ceilDiv(to, Records.CHUNK_BYTES) * Records.CHUNK_BYTES);
         int position = index.position(item) + firstChunk * Records.STORED_CHUNK_BYTES;
-        ByteReader in = read(position, Records.storedBytes(end - start));
-        byte[] chunks = in == null ? null : Records.readChunks(in, index.slide(item), firstChunk, end - start);
-        return chunks == null || chunks.length == to - from
-                ? chunks
-                : Arrays.copyOfRange(chunks, from - start, to - start);
+        ByteReader in = read(position, Records.storedBytes(end - start), into);
+        into.resize(end - start);
+        return in != null && Records.joinChunks(in, index.slide(item), firstChunk, end - start, in.array());
     }
 
     private void write(byte[] bytes, int length) {
@@ -196,9 +194,10 @@ final class Segment {
     }
 
     /** A bad sector is damage like any other. Failing to open the file is not, and throws. */
-    private @Nullable ByteReader read(int position, int length) {
+    private @Nullable ByteReader read(int position, int length, ByteWriter buffer) {
         var file = files.get(path);
-        byte[] bytes = Scratch.writer(loop.buffers(), length).reserve(0);
+        buffer.resize(0);
+        byte[] bytes = buffer.reserve(length);
         try {
             file.read(position, bytes, 0, length);
             return new ByteReader(bytes, 0, length);

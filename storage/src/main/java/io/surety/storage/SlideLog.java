@@ -3,8 +3,10 @@ package io.surety.storage;
 import io.surety.platform.Buffers;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Coverage.Extent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +177,14 @@ public final class SlideLog implements AutoCloseable {
      * @throws MissingSlidesException if the slide is not held
      */
     public byte[] getPart(long slide, int offset, int length) {
+        ByteWriter chunks = Scratch.writer(buffers(), 0);
+        getChunks(slide, offset, length, chunks);
+        int from = Math.min(chunks.size(), offset % CHUNK_BYTES);
+        return Arrays.copyOfRange(chunks.reserve(0), from, from + Math.min(length, chunks.size() - from));
+    }
+
+    /** Like {@link #getPart}, but replaces a buffer's bytes by the whole chunks around those. */
+    public void getChunks(long slide, int offset, int length, ByteWriter into) {
         if (offset < 0 || length < 0) {
             throw new IllegalArgumentException("offset " + offset + " or length " + length + " is negative");
         }
@@ -185,14 +195,12 @@ public final class SlideLog implements AutoCloseable {
         SegmentIndex index = extent.segment().index();
         int item = index.countThrough(slide) - 1;
         if (item < 0 || index.slide(item) != slide || offset >= index.length(item)) {
-            return new byte[0];
-        }
-        byte[] part = extent.segment().readPart(item, offset, offset + Math.min(length, index.length(item) - offset));
-        if (part == null) {
+            into.resize(0);
+        } else if (!extent.segment()
+                .readChunks(item, offset, offset + Math.min(length, index.length(item) - offset), into)) {
             discard(extent, slide);
             throw missing(slide);
         }
-        return part;
     }
 
     /** Makes everything held so far durable, even what was found on opening. Completes on the log's loop. */

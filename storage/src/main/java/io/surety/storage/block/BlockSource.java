@@ -23,7 +23,7 @@ public interface BlockSource {
         return read(slide).size();
     }
 
-    /** A slide's tiles numbered [from, to), found without reading the rest. */
+    /** A slide's tiles numbered [from, to), found without reading the rest. They hold until the next read or search. */
     default Tiles readTiles(long slide, int from, int to) {
         return read(slide).tiles(from, to);
     }

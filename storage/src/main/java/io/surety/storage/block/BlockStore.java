@@ -47,6 +47,7 @@ public final class BlockStore implements BlockSource {
     private final long origin;
     private final long hashSeed;
     private final Spares spares;
+    private final Stretches stretches;
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
     private long blockBytes;
@@ -68,6 +69,7 @@ public final class BlockStore implements BlockSource {
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
         spares = new Spares(layout);
+        stretches = new Stretches(layout, log);
         keys = new HashKeyTable(schema, hashSeed);
         closedThrough = origin;
         floor = origin;
@@ -292,7 +294,7 @@ public final class BlockStore implements BlockSource {
 
     /** The heap that remembered blocks and spare arrays take. */
     public long cachedBytes() {
-        return blockBytes + spares.heapBytes();
+        return blockBytes + stretches.heapBytes() + spares.heapBytes();
     }
 
     /** Names who hears that a read has made the caches larger, and may call {@link #shrinkCachesTo}. */
@@ -302,6 +304,9 @@ public final class BlockStore implements BlockSource {
 
     /** Gives up what passes so many bytes, but for the block that was used last. Returns what the caches then take. */
     public long shrinkCachesTo(long mostBytes) {
+        if (cachedBytes() > mostBytes) {
+            stretches.clear();
+        }
         while (blocks.size() > 1 && cachedBytes() > mostBytes) {
             dropOldestBlock();
         }
@@ -314,6 +319,7 @@ public final class BlockStore implements BlockSource {
     public void dropCaches() {
         blocks.clear();
         blockBytes = 0;
+        stretches.clear();
         spares.clear();
     }
 
@@ -406,23 +412,27 @@ public final class BlockStore implements BlockSource {
 
     @Override
     public Tiles readTiles(long slide, int from, int to) {
-        byte[] head = blocks.containsKey(slide) || slide <= origin ? ByteArrays.EMPTY_ARRAY : headOf(slide);
-        if (head.length == 0 || SortedBlocks.isOne(head)) {
-            return read(slide).tiles(from, to);
+        requireClosed(slide);
+        BlockFormat.Directory directory = stretches.directoryOf(slide);
+        if (directory == null) {
+            byte[] head = blocks.containsKey(slide) || slide <= origin ? ByteArrays.EMPTY_ARRAY : headOf(slide);
+            if (head.length == 0 || SortedBlocks.isOne(head)) {
+                return read(slide).tiles(from, to);
+            }
+            if (head.length < BlockFormat.FIRST_READ_BYTES) {
+                return new Block(layout, slide, head, buffers()).tiles(from, to);
+            }
+            directory = BlockFormat.Directory.read(head);
+            if (directory.tilesStart() > head.length) {
+                directory = BlockFormat.Directory.read(log.get().getPart(slide, 0, directory.tilesStart()));
+            }
         }
-        if (head.length < BlockFormat.FIRST_READ_BYTES) {
-            return new Block(layout, slide, head, buffers()).tiles(from, to);
+        long before = stretches.heapBytes();
+        Tiles tiles = stretches.read(slide, directory, from, to);
+        if (stretches.heapBytes() > before) {
+            onCached.run();
         }
-        BlockFormat.Directory directory = BlockFormat.Directory.read(head);
-        if (directory.tilesStart() > head.length) {
-            directory = BlockFormat.Directory.read(log.get().getPart(slide, 0, directory.tilesStart()));
-        }
-        int first = directory.indexOf(from);
-        int end = Math.max(first, directory.indexOf(to));
-        // From a chunk's start, the log need not copy the part again.
-        int start = first == end ? directory.startAt(end) : directory.startAt(first) & -SlideLog.CHUNK_BYTES;
-        int length = Math.ceilDiv(directory.startAt(end) - start, SlideLog.CHUNK_BYTES) * SlideLog.CHUNK_BYTES;
-        return new Tiles(layout, slide, directory, first, end, log.get().getPart(slide, start, length), start);
+        return tiles;
     }
 
     private byte[] headOf(long slide) {

@@ -2,11 +2,13 @@ package io.surety.storage.block;
 
 import static io.surety.storage.block.SampleReadings.SLIDE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import java.io.IOException;
@@ -72,7 +74,29 @@ class BlockStoreTest {
         for (int from = 0; from < 1000; from += 9) {
             assertSameTiles(store.readTiles(SLIDE, from, from + from % 70), whole.tiles(from, from + from % 70));
         }
-        assertThat(store.cachedBytes()).isZero();
+        for (int from = 0; from < 1000; from += 9) {
+            store.dropCaches();
+            assertSameTiles(store.readTiles(SLIDE, from, from + from % 70), whole.tiles(from, from + from % 70));
+            assertThat(store.cachedBytes()).isLessThan(whole.heapBytes());
+        }
+    }
+
+    @Test
+    void tilesThatWereJustReadAreNotReadAgain() {
+        ReadingBatch batch = SampleReadings.of(new Random(1), SCHEMA, 1);
+        for (int id = 0; id < 50_000; id++) {
+            batch.longs(2)[0] = 31L * id % 1000;
+            store.openOrStart(SLIDE).add(id, batch, 0);
+        }
+        Block whole = store.preview(SLIDE);
+        store.closeThrough(SLIDE);
+        store.dropCaches();
+        assertSameTiles(store.readTiles(SLIDE, 10, 30), whole.tiles(10, 30));
+
+        log.cutAfter(SLIDE - 1);
+
+        assertSameTiles(store.readTiles(SLIDE, 15, 30), whole.tiles(15, 30));
+        assertThatThrownBy(() -> store.readTiles(SLIDE, 15, 31)).isInstanceOf(MissingSlidesException.class);
     }
 
     private byte[] logSortedBlock() throws IOException {
