@@ -17,12 +17,9 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
-import io.surety.server.text.Chunk;
 import io.surety.server.text.Text;
-import io.surety.server.text.TextReader;
 import io.surety.server.text.TextSeries;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +39,6 @@ import picocli.CommandLine.Parameters;
 final class IngestCommand implements Callable<Integer> {
     private static final int SOME_REFUSED = 3;
     private static final long SORT_MEMORY_BYTES = 64 << 20;
-    private static final int CHUNK_ROWS = 1 << 15;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     // One batch at a time for each partition, so that the earlier line always wins an identity.
     private static final ClientOptions IN_ORDER =
@@ -174,25 +170,8 @@ final class IngestCommand implements Callable<Integer> {
                     () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
             stampMs.ifPresent(series::stampWith);
             for (int file = 0; file < sources.size(); file++) {
-                read(file, sources.get(file), inputs, series, load);
+                inputs.read(file, sources.get(file), series, load);
             }
-        }
-    }
-
-    private static void read(int file, Source source, Inputs inputs, TextSeries texts, Load load)
-            throws IOException, InterruptedException {
-        // A row from a pipe must not go late while it waits for others. The client merges the small sends.
-        int chunkRows = inputs.isLive(source) ? 1 : CHUNK_ROWS;
-        try (InputStream in = inputs.open(source)) {
-            TextReader reader = texts.open(file, in);
-            for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
-                load.add(file, chunk);
-            }
-        } catch (SuretyException e) {
-            throw new SuretyException(e.code(), source.name() + ": " + e.detail());
-        } catch (IOException e) {
-            throw new IOException(
-                    source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
         }
     }
 

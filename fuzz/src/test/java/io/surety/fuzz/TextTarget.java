@@ -11,8 +11,6 @@ import io.surety.server.text.Chunk;
 import io.surety.server.text.Messages;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.OffsetDateTime;
@@ -22,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.commons.io.function.Uncheck;
 
 /** CSV and NDJSON, and the numbers and times in them. */
 final class TextTarget {
@@ -125,7 +124,7 @@ final class TextTarget {
     private static void compare(TextReader.Format format, byte[] text) {
         Chunk streamed = read(format, text, Specimen.REQUESTS, TextOptions.DEFAULTS);
         if (Arrays.equals(text, new String(text, UTF_8).getBytes(UTF_8))) {
-            Chunk whole = all(rows -> new Messages(Specimen.REQUESTS).read(format, text, rows));
+            Chunk whole = Uncheck.get(() -> new Messages(Specimen.REQUESTS).read(format, text, ReadingBatch.MAX_ROWS));
             assertThat(whole.readings().encode()).isEqualTo(streamed.readings().encode());
             assertThat(whole.invalid()).isEqualTo(streamed.invalid());
         }
@@ -133,23 +132,11 @@ final class TextTarget {
 
     /** Whatever is read, a partition must be able to decode, or it would refuse other senders' rows with it. */
     private static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
-        Chunk chunk;
-        try {
-            chunk = all(TextReader.open(format, text, schema, options));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Chunk chunk =
+                Uncheck.get(() -> TextReader.open(format, text, schema, options).read(ReadingBatch.MAX_ROWS));
         assertThat(ReadingBatch.decode(schema, chunk.readings().encode()).size()
                         + chunk.invalid().size())
                 .isEqualTo(chunk.rows());
         return chunk;
-    }
-
-    private static Chunk all(TextReader reader) {
-        try {
-            return reader.read(ReadingBatch.MAX_ROWS);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -4,6 +4,10 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.surety.protocol.SuretyException;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextReader;
+import io.surety.server.text.TextSeries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,10 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
 
-/** Opens a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
+/** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
 public final class Inputs implements Closeable {
+    private static final int CHUNK_ROWS = 1 << 15;
+
     private final Map<Source, FileChannel> copies = new HashMap<>();
 
     /** Reads a pipe to its end. The copy has no name, so not even a kill leaves it behind. */
@@ -35,7 +42,31 @@ public final class Inputs implements Closeable {
         return source.live() && !copies.containsKey(source);
     }
 
-    public InputStream open(Source source) throws IOException {
+    /** Gives the load all the rows of one of the series' texts. */
+    public void read(int file, Source source, TextSeries texts, Load load) throws IOException, InterruptedException {
+        try (Pipe pipe = isLive(source) ? new Pipe(source.openRaw()) : null;
+                InputStream in = pipe != null ? Source.inflated(pipe) : open(source)) {
+            TextReader reader = texts.open(file, in);
+            if (pipe != null) {
+                pipe.passOn = () -> {
+                    Chunk finished = reader.takeFinished();
+                    if (finished.rows() > 0) {
+                        load.add(file, finished);
+                    }
+                };
+            }
+            for (Chunk chunk = reader.read(CHUNK_ROWS); chunk.rows() > 0; chunk = reader.read(CHUNK_ROWS)) {
+                load.add(file, chunk);
+            }
+        } catch (SuretyException e) {
+            throw new SuretyException(e.code(), source.name() + ": " + e.detail());
+        } catch (IOException e) {
+            throw new IOException(
+                    source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
+        }
+    }
+
+    private InputStream open(Source source) throws IOException {
         return copies.containsKey(source) ? openAgain(source) : source.open();
     }
 

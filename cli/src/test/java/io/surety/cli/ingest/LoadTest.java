@@ -51,7 +51,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadTest {
-    private static final StreamSchema SCHEMA = schema(10_000);
+    static final StreamSchema SCHEMA = schema(10_000);
     private static final TextOptions OPTIONS = new TextOptions(
             UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
     private static final String HEADER = "ts,id,load\n";

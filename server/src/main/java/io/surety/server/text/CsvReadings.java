@@ -140,6 +140,11 @@ final class CsvReadings implements TextReader {
         return rows.takeChunk();
     }
 
+    @Override
+    public Chunk takeFinished() {
+        return rows.takeChunk();
+    }
+
     private void start() throws IOException {
         if (separator != 0) {
             parseFrom(1);

@@ -91,6 +91,11 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         return rows.takeChunk();
     }
 
+    @Override
+    public Chunk takeFinished() {
+        return rows.takeChunk();
+    }
+
     /** Leaves its buffers, and the names that it has seen, to the next parser. */
     @Override
     public void close() {

@@ -367,9 +367,16 @@ final class RowBuilder {
         }
     }
 
+    /** A row that has been begun moves to the next chunk. */
     Chunk takeChunk() {
         Chunk chunk = new Chunk(readings, rowOfReading, invalid, lineOfRow, textOfRow);
-        if (!reusesArrays) {
+        if (open) {
+            makeRoom(Math.max(MIN_CAPACITY, rows));
+            readings.addRow(chunk.readings(), reading);
+            chunk.readings().truncate(reading);
+            lineOfRow[0] = chunk.lineOfRow()[rows];
+            reading = 0;
+        } else if (!reusesArrays) {
             makeRoom(0);
         }
         lastChunkRows = rows;

@@ -27,4 +27,7 @@ public interface TextReader {
      * @throws SuretyException if the text as a whole cannot be read, naming the cause and any option that reads it
      */
     Chunk read(int maxRows) throws IOException;
+
+    /** The whole rows that {@link #read} has yet to return. Its input may call this, and so may its caller once it has failed. */
+    Chunk takeFinished();
 }

@@ -157,10 +157,9 @@ class TextReaderTest {
     @Test
     void bytesThatAreNotTextSpoilOnlyTheirOwnKey() throws IOException {
         byte[] text = "ts,site,id,load,note\n1,Küche,1,2,\n1,Hall,1,2,ä\n".getBytes(ISO_8859_1);
-        for (TextReader reader : List.<TextReader>of(
-                rows -> new Messages(SCHEMA).read(CSV, text, rows),
-                TextReader.open(CSV, text, SCHEMA, TextOptions.DEFAULTS))) {
-            Chunk chunk = reader.read(10);
+        for (Chunk chunk : List.of(
+                new Messages(SCHEMA).read(CSV, text, 10),
+                TextReader.open(CSV, text, SCHEMA, TextOptions.DEFAULTS).read(10))) {
             assertThat(chunk.invalid())
                     .singleElement()
                     .matches(run -> run.detail().startsWith("column site: 'K?che' has bytes that are not text"));
