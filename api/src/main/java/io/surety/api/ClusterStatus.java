@@ -73,8 +73,16 @@ public record ClusterStatus(
      * The slides that some partitions keep open for their backlog, and why the first is.
      *
      * @param until in epoch seconds, when the first closes at the latest
+     * @param silent how many values of {@code keyColumn}, the first of the key, they wait for
      */
-    public record Held(long first, long last, BigDecimal until, List<Integer> partitions, String cause) {}
+    public record Held(
+            long first,
+            long last,
+            BigDecimal until,
+            List<Integer> partitions,
+            String cause,
+            long silent,
+            String keyColumn) {}
 
     /** What all nodes have refused since a stream was created, by reason: single readings, and whole requests. */
     public record Refused(SortedMap<String, Long> readings, SortedMap<String, Long> requests) {}

@@ -124,7 +124,14 @@ public final class HeldSlides {
                                             .orElseThrow(),
                                     Seconds.of(oldest.getValue().untilMs()),
                                     List.copyOf(holds.keySet()),
-                                    cause(oldest.getKey(), oldest.getValue()))));
+                                    cause(oldest.getKey(), oldest.getValue()),
+                                    holds.values().stream()
+                                            .mapToLong(Hold::silent)
+                                            .sum(),
+                                    stream.schema()
+                                            .columns()
+                                            .get(stream.schema().keyColumns().getFirst())
+                                            .name())));
         }
         return held;
     }

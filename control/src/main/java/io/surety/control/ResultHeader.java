@@ -43,6 +43,9 @@ public record ResultHeader(
     /** Only for a header that has flawed inputs. */
     private static final int VERSION_WITH_INPUTS = 4;
 
+    /** Only for a result that goes without silent homes. */
+    private static final int VERSION_WITH_SILENT = 5;
+
     private static final int VERSION_WITHOUT_INHERITED = 2;
 
     private static final Codec<List<Long>> NUMBERS = Codec.LONG.list();
@@ -75,26 +78,41 @@ public record ResultHeader(
     /** Rows that a result goes without. The keys say which, since the root may not have known that the partition had split. */
     public record Withheld(int partition, HashRange keys) {}
 
+    /** The partitions that show their rows but for those of silent homes, and how many those last had. */
+    public record Silent(List<Withheld> partitions, long rows) {
+        public static final Silent NONE = new Silent(List.of(), 0);
+    }
+
     /**
      * Which partitions' rows a result has.
      *
-     * @param rowCounts by partition number, its rows, or its last known ones if withheld; empty for a task that never withholds
+     * @param rowCounts by partition number, its rows and the last known ones of what is withheld; empty for a task that never withholds
      * @param inherited for the partitions that have no count of their own
      * @param share the label's {@code coverage}
      */
     public record Coverage(
-            List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited, double share) {
+            List<Withheld> withheld,
+            List<Long> rowCounts,
+            SortedMap<Integer, Inherited> inherited,
+            Silent silent,
+            double share) {
         /** Of a result with all its rows, whose counts nobody needs. */
         public static final Coverage WHOLE = of(List.of(), List.of(), new TreeMap<>());
 
-        /** Row counts alone would overlook a withheld partition whose keys are new. */
         public static Coverage of(
                 List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited) {
+            return of(withheld, rowCounts, inherited, Silent.NONE);
+        }
+
+        /** Row counts alone would overlook withheld keys that are new. */
+        public static Coverage of(
+                List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited, Silent silent) {
             long missing =
                     withheld.stream().mapToLong(part -> part.keys.width()).sum();
             double ofKeys = 1 - (double) missing / HashRange.ALL.width();
-            double ofRows = shareOfRows(withheld, rowCounts, inherited, ofKeys);
-            return new Coverage(withheld, rowCounts, inherited, Math.min(ofKeys, ofRows));
+            double ofRows = shareOfRows(withheld, rowCounts, inherited, silent.rows, ofKeys);
+            double most = silent.partitions.isEmpty() ? 1 : Math.nextDown(1.0);
+            return new Coverage(withheld, rowCounts, inherited, silent, Math.min(most, Math.min(ofKeys, ofRows)));
         }
 
         /** What a partition's children inherit from it, or null if nothing is known. */
@@ -105,7 +123,12 @@ public record ResultHeader(
         }
 
         public boolean complete() {
-            return withheld.isEmpty();
+            return withheld.isEmpty() && silent.partitions.isEmpty();
+        }
+
+        /** The keys of the partitions that lack some rows, or all. */
+        public Stream<HashRange> incomplete() {
+            return Stream.concat(withheld.stream(), silent.partitions.stream()).map(Withheld::keys);
         }
 
         public boolean withholds(HashRange keys) {
@@ -116,8 +139,9 @@ public record ResultHeader(
                 List<Withheld> withheld,
                 List<Long> rowCounts,
                 SortedMap<Integer, Inherited> inherited,
+                long silentRows,
                 double withNoRows) {
-            if (withheld.isEmpty()) {
+            if (withheld.isEmpty() && silentRows == 0) {
                 return 1;
             }
             // An unknown count is negative.
@@ -128,6 +152,7 @@ public record ResultHeader(
             long all = ofAncestors
                     + rowCounts.stream().mapToLong(count -> Math.max(0, count)).sum();
             long missing = ofAncestors
+                    + silentRows
                     + withheld.stream()
                             .mapToLong(part -> Math.max(0, rowCounts.get(part.partition)))
                             .sum();
@@ -156,6 +181,7 @@ public record ResultHeader(
                 apart.stream().map(keys -> new Withheld(0, keys)).toList(),
                 own.rowCounts,
                 own.inherited,
+                own.silent,
                 ofInputs.stream()
                         .mapToDouble(InputFlaw.Withheld::coverage)
                         .reduce(Math.min(own.share, ofKeys), Math::min));
@@ -242,11 +268,17 @@ public record ResultHeader(
         out.putVarint(Double.doubleToLongBits(declaredError)).putString(cause);
         WITHHELD.write(out, own.withheld);
         NUMBERS.write(out, own.rowCounts);
-        out.putByte(inputs.isEmpty() ? VERSION : VERSION_WITH_INPUTS)
-                .putString(Objects.requireNonNullElse(failure, ""));
+        int version = !own.silent.equals(Silent.NONE)
+                ? VERSION_WITH_SILENT
+                : inputs.isEmpty() ? VERSION : VERSION_WITH_INPUTS;
+        out.putByte(version).putString(Objects.requireNonNullElse(failure, ""));
         INHERITED.write(out.putSigned(countedReadings), own.inherited);
-        if (!inputs.isEmpty()) {
+        if (version >= VERSION_WITH_INPUTS) {
             InputFlaw.LIST.write(out, inputs);
+        }
+        if (version >= VERSION_WITH_SILENT) {
+            WITHHELD.write(out, own.silent.partitions);
+            out.putVarint(own.silent.rows);
         }
         return out.toBytes();
     }
@@ -262,24 +294,27 @@ public record ResultHeader(
         if (in.remaining() == 0) {
             // A label is never revised, so it keeps the coverage that version 1 gave it.
             SortedMap<Integer, Inherited> none = new TreeMap<>();
-            Coverage coverage =
-                    new Coverage(withheld, rowCounts, none, Coverage.shareOfRows(withheld, rowCounts, none, 0));
+            Coverage coverage = new Coverage(
+                    withheld, rowCounts, none, Silent.NONE, Coverage.shareOfRows(withheld, rowCounts, none, 0, 0));
             return new ResultHeader(decidedAtMs, ceilingMs, declaredError, cause, coverage, null, Globals.UNCOUNTED);
         }
         int version = in.getByte();
-        if (version > VERSION_WITH_INPUTS || version < VERSION_WITHOUT_INHERITED) {
+        if (version > VERSION_WITH_SILENT || version < VERSION_WITHOUT_INHERITED) {
             throw new MalformedBytesException("a result's header has the unknown version " + version);
         }
         String failure = in.getString();
         long countedReadings = in.getSigned();
+        SortedMap<Integer, Inherited> inherited = version >= VERSION ? INHERITED.read(in) : new TreeMap<>();
+        List<InputFlaw> inputs = version >= VERSION_WITH_INPUTS ? InputFlaw.LIST.read(in) : List.of();
+        Silent silent = version >= VERSION_WITH_SILENT ? new Silent(WITHHELD.read(in), in.getVarint()) : Silent.NONE;
         return new ResultHeader(
                 decidedAtMs,
                 ceilingMs,
                 declaredError,
                 cause,
-                Coverage.of(withheld, rowCounts, version >= VERSION ? INHERITED.read(in) : new TreeMap<>()),
+                Coverage.of(withheld, rowCounts, inherited, silent),
                 failure.isEmpty() ? null : failure,
                 countedReadings,
-                version == VERSION_WITH_INPUTS ? InputFlaw.LIST.read(in) : List.of());
+                inputs);
     }
 }

@@ -46,7 +46,8 @@ class ResultHeaderTest {
                         2,
                         0,
                         "x",
-                        new ResultHeader.Coverage(withheld, List.of(6L, 2L), new TreeMap<>(), 0.75),
+                        new ResultHeader.Coverage(
+                                withheld, List.of(6L, 2L), new TreeMap<>(), ResultHeader.Silent.NONE, 0.75),
                         null,
                         Globals.UNCOUNTED));
         stored[stored.length - 1] = 0;

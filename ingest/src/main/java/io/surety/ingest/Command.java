@@ -1,10 +1,13 @@
 package io.surety.ingest;
 
 import io.surety.ingest.format5.Sequel;
+import io.surety.ingest.hold.EarlySlide;
+import io.surety.ingest.hold.RollCall;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.block.Spills;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
 /** One step of a log {@link Entry}. */
@@ -29,6 +32,10 @@ sealed interface Command {
             case Await.TAG -> new Await(in.getSigned());
             case ClosedEverywhere.TAG -> new ClosedEverywhere(in.getSigned());
             case Close.TAG -> new Close(in.getSigned());
+            case CloseEarly.TAG ->
+                new CloseEarly(in.getSigned(), in.getBoolean(), RollCall.readLongs(in), RollCall.readLongs(in));
+            case ImportEarly.TAG -> new ImportEarly(EarlySlide.read(in));
+            case Settle.TAG -> new Settle(RollCall.readLongs(in), in.getSigned());
             case Remember.TAG -> new Remember(RefusedRows.read(in));
             case Forget.TAG -> new Forget(RefusedRows.read(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
@@ -77,6 +84,42 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putSigned(through);
+        }
+    }
+
+    /**
+     * Closes a held slide for all but the silent homes and new ones. Ignored unless it is the next, and may close.
+     *
+     * @param first whether it begins a hold. If not, the homes that were silent in the last slide still are, but for those that are back.
+     */
+    record CloseEarly(long slide, boolean first, LongList fallen, LongList back) implements Command {
+        static final int TAG = 15;
+
+        @Override
+        public void write(ByteWriter out) {
+            RollCall.writeLongs(out.putByte(TAG).putSigned(slide).putBoolean(first), fallen);
+            RollCall.writeLongs(out, back);
+        }
+    }
+
+    /** Closes a child's slide early, as its parent has. Ignored unless it is the next, and the parent's. */
+    record ImportEarly(EarlySlide slide) implements Command {
+        static final int TAG = 17;
+
+        @Override
+        public void write(ByteWriter out) {
+            slide.write(out.putByte(TAG));
+        }
+    }
+
+    /** Closes the slides that have closed early for some more homes, unless a reading for one has come after a time. */
+    record Settle(LongList homes, long quietSinceMs) implements Command {
+        static final int TAG = 16;
+
+        @Override
+        public void write(ByteWriter out) {
+            RollCall.writeLongs(out.putByte(TAG), homes);
+            out.putSigned(quietSinceMs);
         }
     }
 

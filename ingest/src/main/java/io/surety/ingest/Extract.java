@@ -30,7 +30,7 @@ public record Extract(long after, int skipped, long through, boolean more, List<
     /**
      * Extracts as many slides as make a few milliseconds of work, or as much of the first as fits.
      *
-     * @param mostBytes from 1 to {@link #MAX_BYTES}. The last reading may pass it.
+     * @param mostBytes at least 1. The last reading may pass it.
      * @throws MissingSlidesException if a block awaits repair
      */
     public static Extract of(BlockSource source, HashRange keys, long after, int skipped, long limit, int mostBytes) {
@@ -64,6 +64,11 @@ public record Extract(long after, int skipped, long through, boolean more, List<
         }
         flushAt(1, batch, batches);
         return new Extract(after, skipped, through, through < limit, batches);
+    }
+
+    /** All that some keys have in one slide. */
+    static List<byte[]> wholeSlide(BlockSource source, HashRange keys, long slide) {
+        return of(source, keys, slide - 1, 0, slide, Integer.MAX_VALUE).batches;
     }
 
     /** The routing hash of a key in a partition's table. */

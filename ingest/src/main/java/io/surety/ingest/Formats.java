@@ -20,6 +20,8 @@ final class Formats {
     /** The first whose open readings sit at their keys' ids, and whose imports come in the order of those. */
     static final int TILES = 6;
 
+    /** The first in which held slides can close early. */
+    static final int EARLY_CLOSES = 6;
     /** The first with {@link RefusedRows}. */
     static final int REFUSED_ROWS = 6;
 

@@ -5,6 +5,7 @@ package io.surety.ingest;
  *
  * @param readings those of the first, so far
  * @param owing how many keys it waits for. With none, it waits for readings of no keys in particular.
+ * @param silent how many values of the first key column it waits for
  * @param untilMs when the first closes whatever it has
  */
-public record Hold(long first, long last, long readings, long usual, long owing, long untilMs) {}
+public record Hold(long first, long last, long readings, long usual, long owing, long silent, long untilMs) {}

@@ -1,11 +1,14 @@
 package io.surety.ingest;
 
 import io.surety.ingest.Ruling.Finding;
+import io.surety.ingest.hold.EarlyCloses;
+import io.surety.ingest.hold.SilentHold;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
+import io.surety.storage.block.Homes;
 import io.surety.storage.block.PackedSearch;
 import io.surety.storage.block.SlideReadings;
 import io.surety.storage.block.Spills;
@@ -39,6 +42,9 @@ final class Judge {
         /** Whether the batch may be a held-up copy of one that had a row of this slide refused as `future`. */
         boolean mayBeRefused;
 
+        /** The hold in which it has closed for most homes, if it has. */
+        @Nullable
+        SilentHold closedEarly;
         /** Why its time lets it take no new reading. */
         @Nullable
         Finding tooLate;
@@ -55,6 +61,8 @@ final class Judge {
     private final Tenure tenure;
     private final Cutoffs cutoffs;
     private final Holds holds;
+    private final EarlyCloses early;
+    private final Homes homes;
     private final AwaitedLoans loans;
     private final @Nullable TableHistory table;
     private final Headway headway;
@@ -100,18 +108,21 @@ final class Judge {
             Tenure tenure,
             Cutoffs cutoffs,
             Holds holds,
+            EarlyCloses early,
             AwaitedLoans loans,
             @Nullable TableHistory table) {
         this.table = table;
         this.loans = loans;
         this.cutoffs = cutoffs;
         this.holds = holds;
+        this.early = early;
         this.tenure = tenure;
         this.spec = spec;
         this.store = store;
         this.spills = spills;
         this.allowances = allowances;
         schema = spec.schema();
+        homes = new Homes(schema);
         headway = new Headway(store, cutoffs);
         refusals = cutoffs.refusals();
         mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
@@ -288,6 +299,13 @@ final class Judge {
         if (cursor.tooLate != null) {
             return cursor.tooLate;
         }
+        if (cursor.closedEarly != null
+                && !cursor.closedEarly.admits(
+                        knownId == HashKeyTable.ABSENT ? homes.of(batch, row) : homes.of(keys, knownId),
+                        slide,
+                        clockMs)) {
+            return Finding.LATE;
+        }
         if (cursor.mayBeRefused && refusals.hasRow(RefusedRows.digestOf(batch, row, keys, knownId))) {
             return Finding.SENT_BACK;
         }
@@ -315,6 +333,10 @@ final class Judge {
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
         if (id == HashKeyTable.ABSENT) {
             return keys.size() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
+        }
+        SilentHold hold = knownId == HashKeyTable.ABSENT ? early.present() : null;
+        if (hold != null) {
+            hold.meet(homes.of(keys, id));
         }
         if (readings == null) {
             readings = store.openOrStart(slide);
@@ -407,7 +429,10 @@ final class Judge {
     private int saveFollowing(int saved, int end) {
         long slide = StreamSchema.slideOf(timeOf(saved));
         Cursor cursor = cursorOf(slide);
-        if (cursor.readings == null || cursor.mayBeRefused || isEarly(slide * 1000 - 1, slide)) {
+        if (cursor.readings == null
+                || cursor.mayBeRefused
+                || cursor.closedEarly != null
+                || isEarly(slide * 1000 - 1, slide)) {
             return saved;
         }
         int from = saved + 1;
@@ -469,6 +494,7 @@ final class Judge {
         cursor.slide = slide;
         point(cursor, store.open(slide));
         cursor.tooLate = tooLate(slide);
+        cursor.closedEarly = slide <= early.through() ? early.present() : null;
         long forReadings = room.openReadings() - weightOfAccounts();
         cursor.mostOpenReadings = version >= Formats.ANY_SPILLS
                 ? headway.limitFor(slide, openWeight(), forReadings)

@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.consensus.Group;
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.hold.RollCall;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
@@ -16,12 +17,14 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.EarlyBlocks;
 import io.surety.storage.block.HashKeyTable;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -37,6 +40,9 @@ public final class Partition {
     public interface Listener {
         /** {@link Partition#closedThrough} has grown, and the blocks are in the log. */
         void slidesClosed();
+
+        /** {@link Partition#earlyBlocks} has gained a slide. */
+        default void slideClosedEarly() {}
 
         /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
         void restored();
@@ -208,6 +214,26 @@ public final class Partition {
         return commit(new Command.Import(extract));
     }
 
+    /** One of its held slides, for the child that has some keys. Throws unless it has closed early, and fits in an entry. */
+    public EarlySlide extractEarly(HashRange keys, long slide) {
+        EarlySlide early = machine.early().forChild(slide, blocks -> Extract.wholeSlide(blocks, keys, slide));
+        if (early == null || early.heapBytes() > 2L * Extract.MAX_BYTES) {
+            throw unavailable("cannot give slide " + slide + " before it closes");
+        }
+        return early;
+    }
+
+    /** The slide of its parent's that a child would take in next, though it has only closed early. */
+    public OptionalLong nextEarlyImport() {
+        return machine.wantsEarlyImport() && machine.timing().closesEarly()
+                ? OptionalLong.of(machine.early().through() + 1)
+                : OptionalLong.empty();
+    }
+
+    public CompletableFuture<?> takeInEarly(EarlySlide slide) {
+        return commit(new Command.ImportEarly(slide));
+    }
+
     /** The last slide that is this partition's, or Long.MAX_VALUE if it has no fence. */
     public long ownsThrough() {
         return machine.tenure().through();
@@ -239,6 +265,10 @@ public final class Partition {
 
     public BlockSource blocks() {
         return machine.store();
+    }
+
+    public EarlyBlocks earlyBlocks() {
+        return machine.early();
     }
 
     /** The readings saved so far in an open slide, or null if it has none. */

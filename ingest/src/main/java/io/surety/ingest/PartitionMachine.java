@@ -2,6 +2,8 @@ package io.surety.ingest;
 
 import io.surety.consensus.ReplicatedMachine;
 import io.surety.ingest.format5.OldHolds;
+import io.surety.ingest.hold.EarlyCloses;
+import io.surety.ingest.hold.EarlySlide;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -14,6 +16,7 @@ import io.surety.storage.block.Spills;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -26,6 +29,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** The same for a hold of many small seconds. */
     private static final int MOST_CLOSES_AN_ENTRY = 1 << 10;
+
+    /** They stay on the heap. While results go without silent homes no fence is set, so it lies within seconds of a hold's start. */
+    private static final int MOST_EARLY_IMPORTS = 64;
 
     private static final String SNAPSHOT = "a partition's snapshot";
 
@@ -40,6 +46,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Tenure tenure;
     private final Cutoffs cutoffs;
     private final Holds holds;
+    private final EarlyCloses early;
     private final Allowances allowances;
     private final AwaitedLoans loans = new AwaitedLoans();
     private final @Nullable TableHistory table;
@@ -72,9 +79,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         tenure = new Tenure(spec);
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs, tenure);
+        early = new EarlyCloses(store, spills, tenure::through);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         table = spec.schema().ofTable() ? new TableHistory(spec.schema()) : null;
-        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans, table);
+        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, table);
         spiller = new Spiller(store, spills, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
         store.whenCached(this::reportSize);
@@ -163,6 +171,24 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return holds;
     }
 
+    EarlyCloses early() {
+        return early;
+    }
+
+    /** Whether the next slide to close early is its parent's. */
+    boolean wantsEarlyImport() {
+        return early.through() < tenure.after() && tenure.after() <= store.closedThrough() + MOST_EARLY_IMPORTS;
+    }
+
+    /** Whether a slide is the next to close early, and has every reading that came in time for it. */
+    boolean mayCloseEarly(long slide) {
+        return timing().closesEarly()
+                && slide == early.through() + 1
+                && tenure.owns(slide)
+                && slide <= cutoffs.dueThrough(clockMs)
+                && !loans.mayInclude(slide);
+    }
+
     /** The newest slide that takes no more readings, whether or not it has closed yet. */
     long lateThrough() {
         return cutoffs.lateThrough();
@@ -224,6 +250,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         Entry entry = Entry.decode(encoded);
         long closedBefore = store.closedThrough();
+        long earlyBefore = early.through();
         unpackedInEntry = 0;
         closesInEntry = 0;
         holds.follow(entry.version());
@@ -253,9 +280,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (entry.version() >= Formats.FREED_KEYS) {
             store.keys().freeThrough(store.floor());
         }
+        early.forgetOld();
         reportSize();
         if (store.closedThrough() > closedBefore) {
             listener.slidesClosed();
+        } else if (early.through() > earlyBefore) {
+            listener.slideClosedEarly();
         }
         return new Results(results);
     }
@@ -285,6 +315,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         loans.write(out);
         store.write(out);
         spills.write(out);
+        early.write(out);
         if (table != null) {
             table.write(out);
         }
@@ -330,6 +361,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         } else {
             spills.restore(in);
         }
+        early.restore(in, version >= Formats.EARLY_CLOSES);
         if (table != null) {
             table.restore(in);
         }
@@ -392,6 +424,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 footprint.bytes(judge.chargedWeight())
                         + allowances.heapBytes()
                         + judge.tableBytes()
+                        + early.heapBytes()
                         + holds.habits().heapBytes(),
                 retired ? 0 : store.keys().weight());
     }
@@ -406,6 +439,19 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 return allowances.lend(lend, judge::hasRoom);
             }
             case Command.Close(long through) -> cutoffs.closeThrough(through, endMs);
+            case Command.CloseEarly close -> {
+                if (mayCloseEarly(close.slide()) && close.first() == (early.present() == null)) {
+                    early.closeNext(close.fallen(), close.back(), clockMs);
+                }
+            }
+            case Command.ImportEarly(EarlySlide slide) -> {
+                if (slide.slide() == early.through() + 1 && wantsEarlyImport()) {
+                    early.takeIn(slide, clockMs);
+                }
+            }
+            case Command.Settle settle ->
+                Optional.ofNullable(early.present())
+                        .ifPresent(hold -> hold.settle(settle.homes(), settle.quietSinceMs()));
             case Command.Remember(RefusedRows rows) -> rows.digests().forEach(judge::remember);
             case Command.Forget(RefusedRows rows) -> cutoffs.refusals().forget(rows);
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
@@ -436,7 +482,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private long newestInUse() {
-        return Math.max(Math.max(store.newestSlide(), cutoffs.newestLate()), allowances.newestDealings());
+        long newestLate = Math.max(cutoffs.newestLate(), early.through());
+        return Math.max(Math.max(store.newestSlide(), newestLate), allowances.newestDealings());
     }
 
     /** A loan for a slide past the fence would be lost to everyone, and one may be on its way for any up to this. */
@@ -453,7 +500,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             if (table != null) {
                 table.takeIn(extract, store);
             } else {
-                extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
+                for (byte[] batch : extract.batches()) {
+                    ReadingBatch readings = ReadingBatch.decode(spec.schema(), batch);
+                    early.meetAll(readings);
+                    store.addAll(readings);
+                }
             }
 
             close(extract.through());

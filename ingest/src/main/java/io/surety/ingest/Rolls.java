@@ -29,6 +29,7 @@ final class Rolls {
     Debts debts(long slide, long oldestOpen, Rhythms rhythms, long clockMs) {
         return new Debts(
                 store,
+                machine.early().sightings(),
                 rhythms,
                 new Debts.Second(
                         slide,

@@ -25,18 +25,32 @@ public record Timing(
         return wallClock ? this : new Timing(latenessMs, aheadMs, rememberMs, null);
     }
 
+    /** Whether a held slide closes on time for the homes that owe it nothing. */
+    public boolean closesEarly() {
+        return outage != null && outage.keys() == Outage.Keys.SILENT;
+    }
+
     void write(ByteWriter out) {
-        out.putVarint(latenessMs).putVarint(aheadMs).putVarint(rememberMs).putBoolean(outage != null);
+        out.putVarint(latenessMs)
+                .putVarint(aheadMs)
+                .putVarint(rememberMs)
+                .putVarint(outage == null ? 0 : closesEarly() ? 2 : 1);
         if (outage != null) {
             out.putLong(Double.doubleToLongBits(outage.below())).putVarint(outage.latenessMs());
         }
     }
 
     static Timing read(ByteReader in) {
-        return new Timing(
-                in.getVarint(),
-                in.getVarint(),
-                in.getVarint(),
-                in.getBoolean() ? new Outage(Double.longBitsToDouble(in.getLong()), in.getVarint()) : null);
+        return new Timing(in.getVarint(), in.getVarint(), in.getVarint(), readOutage(in));
+    }
+
+    private static @Nullable Outage readOutage(ByteReader in) {
+        int kind = in.getCount(2);
+        return kind == 0
+                ? null
+                : new Outage(
+                        Double.longBitsToDouble(in.getLong()),
+                        in.getVarint(),
+                        kind == 1 ? Outage.Keys.ALL : Outage.Keys.SILENT);
     }
 }

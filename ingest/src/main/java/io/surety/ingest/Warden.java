@@ -5,6 +5,8 @@ import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.HoldRule;
 import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
+import io.surety.ingest.hold.SilentHold;
+import io.surety.ingest.hold.SilentHomes;
 import io.surety.platform.Loop;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
@@ -25,6 +27,7 @@ final class Warden {
     private final Runnable onCommit;
     private final Rolls rolls;
     private final Inquiry inquiry;
+    private final EarlyCloser earlyCloser;
     private final long ledSinceMs;
     private @Nullable Hold hold;
 
@@ -45,6 +48,7 @@ final class Warden {
         store = machine.store();
         rolls = new Rolls(context, machine);
         inquiry = new Inquiry(loop, context, machine, rolls);
+        earlyCloser = new EarlyCloser(context, machine, proposer, rolls);
         ledSinceMs = context.clockMs();
     }
 
@@ -71,6 +75,14 @@ final class Warden {
         Outage outage = machine.timing().outage();
         long next = store.closedThrough() + 1;
         long due = machine.closableThrough(nowMs);
+        SilentHold silent = machine.early().present();
+        if (silent != null) {
+            earlyCloser.closeNext(false, onCommit);
+            // Once the oldest second is no longer short, closing for good is quicker.
+            if (hold != null && hold.owing() > 0) {
+                earlyCloser.settleDrained(silent);
+            }
+        }
         if (outage == null || due < next) {
             hold = null;
         } else if (!busy && next > machine.lateThrough()) {
@@ -86,16 +98,18 @@ final class Warden {
     private void examine(long slide, Outage outage, long nowMs) {
         busy = true;
         long appliedMs = machine.clockMs();
-        inquiry.judge(rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs), outage.below(), outcome -> {
+        Debts debts = rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs);
+        inquiry.judge(debts, outage.below(), outcome -> {
             busy = false;
             if (!stopped && slide > Math.max(store.closedThrough(), machine.lateThrough())) {
-                decide(slide, outage, outcome, nowMs, appliedMs);
+                decide(debts, outage, outcome, nowMs, appliedMs);
             }
         });
     }
 
     /** @param appliedMs the outcome has seen every batch that came before this time */
-    private void decide(long slide, Outage outage, Inquiry.Outcome outcome, long nowMs, long appliedMs) {
+    private void decide(Debts debts, Outage outage, Inquiry.Outcome outcome, long nowMs, long appliedMs) {
+        long slide = debts.second().slide();
         if (outcome.isShort() && appliedMs < machine.timetable().dueAtMs(slide)) {
             commit(new Command.Sync());
             return;
@@ -111,6 +125,11 @@ final class Warden {
         } else if (wakeAtMs <= nowMs) {
             commit(new Command.Sync());
         } else {
+            SilentHold silent = machine.early().present();
+            if (silent == null && outcome.isShort()) {
+                earlyCloser.closeNext(
+                        !SilentHomes.explain(outcome.own()) && !SilentHomes.explain(outcome.all()), onCommit);
+            }
             Roll own = outcome.own();
             hold = new Hold(
                     slide,
@@ -118,6 +137,9 @@ final class Warden {
                     own.readings(),
                     Math.round(own.before().mean()),
                     outcome.isShort() ? own.keys().owing() : 0,
+                    silent == null
+                            ? debts.owingHomes()
+                            : silent.awaitedPast(slide - 1).size(),
                     slide * 1000 + outage.latenessMs());
             context.holds(hold);
         }

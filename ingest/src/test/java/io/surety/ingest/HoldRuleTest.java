@@ -82,7 +82,11 @@ class HoldRuleTest {
         Roll roll = stream.groups.stream()
                 .map(group -> (PartitionMachine) group.machine)
                 .map(each -> new Rolls(stream, each)
-                        .of(new Debts(each.store(), each.holds().habits().rhythms(), second)))
+                        .of(new Debts(
+                                each.store(),
+                                each.early().sightings(),
+                                each.holds().habits().rhythms(),
+                                second)))
                 .reduce(Roll::plus)
                 .orElseThrow();
         boolean longHold = slide % 2 == 0;

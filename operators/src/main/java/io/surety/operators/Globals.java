@@ -81,8 +81,12 @@ public record Globals(
         return out.putString(failure == null ? "" : failure).toBytes();
     }
 
+    /** Also of {@link EarlyGlobals}. */
     public static Globals decode(byte[] encoded) {
-        ByteReader in = new ByteReader(encoded);
+        return read(new ByteReader(encoded));
+    }
+
+    static Globals read(ByteReader in) {
         List<@Nullable Long> values = new ArrayList<>();
         Map<Integer, Failed> failed = new TreeMap<>();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {

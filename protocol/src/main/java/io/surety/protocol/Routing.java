@@ -33,7 +33,7 @@ public final class Routing {
     }
 
     /** 64-bit FNV-1a over a text's UTF-8 bytes. */
-    static long digestOf(String key) {
+    public static long digestOf(String key) {
         long hash = 0xCBF29CE484222325L;
         for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
             hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;

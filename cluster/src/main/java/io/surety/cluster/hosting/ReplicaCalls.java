@@ -61,6 +61,16 @@ final class ReplicaCalls {
                         at(new Work.Task(request.taskId())),
                         PartitionHost.class,
                         host -> host.rowsReached(request)));
+        rpc.serve(
+                PartitionCalls.EARLY_ROWS,
+                request -> on(
+                        request.blocks(),
+                        at(new Work.Task(request.taskId())),
+                        PartitionHost.class,
+                        host -> host.earlyRows(request)));
+        rpc.serve(
+                PartitionCalls.EARLY_SLIDE,
+                request -> on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.extractEarly(request)));
         rpc.serve(AwaitedSlides.NOTICE, notice -> {
             if (hosted.get(notice.blocks().toString()) instanceof PartitionHost host) {
                 host.awaited().add(notice);

@@ -14,6 +14,7 @@ import io.surety.dataflow.load.PartLoop;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
 import io.surety.ingest.RefusedRows;
+import io.surety.ingest.hold.EarlySlide;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
  */
 final class Handover {
     private static final long POLL_MS = 25;
+    private static final long EARLY_POLL_MS = 100;
     private static final long PARENT_PATIENCE_MS = 1_000;
 
     /** A split's children are all made at once, and a first step runs cold code, so they take turns to begin. */
@@ -42,6 +44,7 @@ final class Handover {
 
     private enum Step {
         IMPORT,
+        IMPORT_EARLY,
         INHERIT,
         REPORT
     }
@@ -129,6 +132,7 @@ final class Handover {
         if (!stopped && partition.group().leads()) {
             run(Step.INHERIT, mustInherit(), this::inherit);
             run(Step.IMPORT, mustImport() && (!entry.pending() || nowMs() >= firstImportAtMs), this::importNext);
+            partition.nextEarlyImport().ifPresent(slide -> run(Step.IMPORT_EARLY, true, () -> importEarly(slide)));
             run(
                     Step.REPORT,
                     mustReport(),
@@ -219,6 +223,26 @@ final class Handover {
                     partition.takeIn(extract),
                     _ -> Async.delay(loop, restMs(extract, mostBytes, replicas * (nowMs() - startedMs))));
         });
+    }
+
+    /** So that a child's rows need not wait for a hold that began just before the fence. */
+    private CompletableFuture<?> importEarly(long slide) {
+        FeedId parent =
+                FeedId.blocks(streamId, Objects.requireNonNull(entry.parent()).number());
+        CompletableFuture<Answer<EarlySlide>> asked = services.links()
+                .rpc()
+                .askAny(
+                        services.control().replicas(parent),
+                        FeedReader.PATIENCE_FOR_NEW_MS,
+                        PartitionCalls.EARLY_SLIDE,
+                        new PartitionCalls.EarlySlideRequest(parent, entry.keys(), slide));
+        return Async.recover(
+                loop,
+                Async.then(
+                        loop,
+                        asked,
+                        answer -> partition.takeInEarly(answer.value()).thenApply(_ -> true)),
+                _ -> Async.delay(loop, EARLY_POLL_MS));
     }
 
     private int mostImportBytes() {

@@ -23,9 +23,11 @@ import io.surety.dataflow.load.Work;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
 import io.surety.ingest.Traffic;
+import io.surety.ingest.hold.EarlySlide;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
+import io.surety.operators.early.Proposal;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
@@ -209,6 +211,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return operators.task(request.taskId()).reached(request.after(), request.limit());
     }
 
+    public CompletableFuture<Proposal.Outcome> earlyRows(PartitionCalls.EarlyRequest request) {
+        return operators.task(request.taskId()).weigh(request.proposal());
+    }
+
     public CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
         return operators.task(request.taskId()).follow(request.after(), request.limit());
     }
@@ -222,6 +228,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
 
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
         return handover.extract(counter, request);
+    }
+
+    public CompletableFuture<EarlySlide> extractEarly(PartitionCalls.EarlySlideRequest request) {
+        return CompletableFuture.completedFuture(partition.extractEarly(request.keys(), request.slide()));
     }
 
     public CompletableFuture<byte[]> spills(byte[] request) {
@@ -256,6 +266,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         }
         operators.parts().forEach(FeedPart::wake);
         weigh();
+    }
+
+    @Override
+    public void slideClosedEarly() {
+        operators.parts().forEach(FeedPart::wake);
     }
 
     @Override

@@ -110,6 +110,14 @@ final class Causes {
         return true;
     }
 
+    /** For a result that shows a hold by itself. A new controller may not have been told of it. */
+    void noteHold(StreamEntry stream, long windowEnd) {
+        if (!isOutage(stream, windowEnd)) {
+            outageCause = causeOfHold(stream, windowEnd);
+            outageThrough = windowEnd;
+        }
+    }
+
     /** A second is short if the fleet fell silent, but also if the cluster took no readings while it was open. */
     private String causeOfHold(StreamEntry stream, long first) {
         String absence = interruptions

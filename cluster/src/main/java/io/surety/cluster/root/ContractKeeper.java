@@ -7,6 +7,7 @@ import io.surety.control.ResultHeader;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
+import io.surety.operators.early.Proposal;
 import io.surety.platform.Loop;
 import io.surety.query.manifest.Contract;
 import io.surety.query.plan.GlobalAggregate;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class ContractKeeper {
     private static final long RETRY_MS = 100;
     private static final long COUNT_RETRY_MS = 10;
     private static final long OVERDUE_RETRY_MS = 300;
+    /** In a hold, an estimate and the rows that it leads to are made this long before they may be used. */
+    private static final long HEAD_START_IN_HOLD_MS = 600;
 
     private final Loop loop;
     private final TaskWindows windows;
@@ -43,9 +47,18 @@ final class ContractKeeper {
     private final Inquiry<Globals> estimates;
     private final Inquiry<Tally> coverages;
     private final Inquiry<Tally> counts;
+    private final EarlyTallies earlyTallies;
+    private final Inquiry<EarlyTallies.Offer> offers;
 
     ContractKeeper(
-            Loop loop, TaskWindows windows, RowProgress rows, Alarm alarm, Causes causes, HeldSlides heldSlides) {
+            Loop loop,
+            TaskWindows windows,
+            RowProgress rows,
+            Alarm alarm,
+            Causes causes,
+            HeldSlides heldSlides,
+            EarlyTallies earlyTallies) {
+        this.earlyTallies = earlyTallies;
         this.heldSlides = heldSlides;
         this.loop = loop;
         this.windows = windows;
@@ -59,6 +72,7 @@ final class ContractKeeper {
                 alarm,
                 Comparator.comparingDouble(tally -> -tally.coverage().share()));
         this.counts = new Inquiry<>(loop, alarm, (_, _) -> 0);
+        this.offers = new Inquiry<>(loop, alarm, Comparator.comparingDouble(offer -> -offer.coverage()));
     }
 
     /** The globals to decide, given the exact ones. They differ only for a task that is on its fallback. */
@@ -72,12 +86,15 @@ final class ContractKeeper {
         return held.hold(task, windowEnd, exact, fallback.rankError());
     }
 
-    /** Globals that the contract allows now, or null. Arranges to wake the root when that may change. */
-    @Nullable
-    Globals approximateGlobals(StreamEntry stream, TaskEntry task, long windowEnd) {
+    /** Encoded globals that the contract allows now, or null. Arranges to wake the root when that may change. */
+    byte @Nullable [] approximateGlobals(StreamEntry stream, TaskEntry task, long windowEnd) {
         Contract contract = task.contractAt(windowEnd).contract();
         Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract);
-        if (!alarm.hasCome(deadlines.estimateAtMs())) {
+        boolean early = stream.mayCloseEarly()
+                && mayWithhold(task, contract)
+                && task.plan().rowsCanBeShared();
+        long headStartMs = early && heldSlides.holds(stream.id(), windowEnd) ? HEAD_START_IN_HOLD_MS : 0;
+        if (!alarm.hasCome(deadlines.estimateAtMs() - headStartMs)) {
             return null;
         }
         boolean open = alarm.nowMs() < deadlines.closeAtMs();
@@ -86,7 +103,7 @@ final class ContractKeeper {
         boolean waitedForClose = alarm.nowMs() < deadlines.closeAtMs() + (dueWhileOpen ? USUAL_WORK_MS : 0);
         String waitingFor =
                 waitedForClose ? "its window to close" : windows.slowest().waitingFor();
-        if (!mayEstimate(task, contract) || rowsMustWait(stream, task, contract, windowEnd)) {
+        if (!mayEstimate(task, contract) || (!early && rowsMustWait(stream, task, contract, windowEnd))) {
             causes.noteWait(stream, windowEnd, waitingFor);
             return null;
         }
@@ -97,17 +114,39 @@ final class ContractKeeper {
                 waitingFor,
                 whatWasProven(stream, best) + (waitedForClose ? whatLimitsIt(stream) : ""));
         Contract.Fallback fallback = contract.fallback();
-        double allowed = fallback != null && alarm.hasCome(deadlines.degradeAtMs())
+        double allowed = fallback != null && (early || alarm.hasCome(deadlines.degradeAtMs()))
                 ? fallback.rankError()
                 : contract.rankError();
         if (best != null && best.rankError() <= allowed) {
-            return best;
+            return early ? withoutSilentHomes(stream, contract, windowEnd, deadlines, best) : best.encode();
         }
         estimates.pursue(
                 windowEnd,
-                open ? Long.MIN_VALUE : windows.slowest().progressedAtMs() + CATCHING_UP_MS,
+                open || headStartMs > 0 ? Long.MIN_VALUE : windows.slowest().progressedAtMs() + CATCHING_UP_MS,
                 alarm.nowMs() > deadlines.withholdAtMs() ? OVERDUE_RETRY_MS : RETRY_MS,
                 () -> windows.estimate(loop, stream, windowEnd));
+        return null;
+    }
+
+    /** The same, given globals that are good enough, where a held slide may have closed for most homes. */
+    private byte @Nullable [] withoutSilentHomes(
+            StreamEntry stream, Contract contract, long windowEnd, Deadlines deadlines, Globals globals) {
+        EarlyTallies.Offer best = offers.bestFor(windowEnd);
+        if (best != null
+                && best.coverage()
+                        >= Objects.requireNonNull(contract.fallback()).minCoverage()) {
+            return alarm.hasCome(deadlines.degradeAtMs()) ? best.globals() : null;
+        }
+        long nowMs = alarm.nowMs();
+        // A result that has had to wait gains the homes that have returned since.
+        Proposal proposal = new Proposal(
+                windowEnd, globals, Math.max(windowEnd, stream.timetable().dueThrough(nowMs) - 1));
+        offers.pursue(
+                windowEnd,
+                Long.MIN_VALUE,
+                nowMs > deadlines.withholdAtMs() + USUAL_WORK_MS ? OVERDUE_RETRY_MS : RETRY_MS,
+                () -> earlyTallies.weigh(
+                        stream, proposal, Math.max(OVERDUE_RETRY_MS, deadlines.withholdAtMs() - nowMs)));
         return null;
     }
 
@@ -169,6 +208,9 @@ final class ContractKeeper {
             @Nullable Tally tally,
             List<FailedSlides> failures,
             List<InputFlaw> inputs) {
+        if (tally != null && !tally.coverage().silent().partitions().isEmpty()) {
+            causes.noteHold(stream, through);
+        }
         List<Span.Item> headers = new ArrayList<>();
         long done = after;
         while (done < through) {

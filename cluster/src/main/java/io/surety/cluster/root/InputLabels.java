@@ -149,8 +149,9 @@ final class InputLabels {
             }
             // Rounded down, so that a coverage which varies does not make a flaw of each result.
             double coverage = Math.floor(header.coverage().share() * 100) / 100;
-            header.coverage().withheld().stream()
-                    .flatMap(part -> ownKeys(input, part.keys(), run.first()))
+            header.coverage()
+                    .incomplete()
+                    .flatMap(keys -> ownKeys(input, keys, run.first()))
                     .forEach(keys -> flaws.add(new InputFlaw(name, new InputFlaw.Withheld(keys, coverage), through)));
         }
         return flaws;

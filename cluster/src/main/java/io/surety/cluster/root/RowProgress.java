@@ -173,6 +173,18 @@ final class RowProgress {
                 .toList();
     }
 
+    /** Whether every partition that a result does not withhold has its rows. */
+    boolean hasAll(long slide, ResultHeader.Coverage coverage) {
+        return laggards(slide).allMatch(followed -> coverage.withholds(followed.entry.keys()));
+    }
+
+    /** The rows that a partition has last reported, or else its nearest ancestor that has. */
+    @Nullable
+    Inherited lastKnown(int partition) {
+        Followed followed = partitions.get(partition);
+        return followed == null ? null : followed.legacy();
+    }
+
     String waitingFor(long slide) {
         return "the rows of partition "
                 + laggards(slide)

@@ -16,6 +16,7 @@ import io.surety.dataflow.load.Work;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Nudge;
+import io.surety.operators.EarlyGlobals;
 import io.surety.operators.Globals;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
@@ -84,7 +85,8 @@ final class TaskRoot {
                 rows,
                 new Alarm(clock, loop, this::advance),
                 new Causes(taskId, services.links(), control, interruptions),
-                control.held());
+                control.held(),
+                new EarlyTallies(services, loop, taskId, rows, () -> lastCoverage(task())));
     }
 
     long globalsThrough() {
@@ -146,13 +148,10 @@ final class TaskRoot {
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known), true);
         } else if (stream.hasCeilingAt(oldestResult) && oldestResult > globalsThrough()) {
-            Globals estimate = keeper.approximateGlobals(stream, task, oldestResult);
+            byte[] estimate = keeper.approximateGlobals(stream, task, oldestResult);
             if (estimate != null && (task.plan().keyed() != null || knowsInputs(oldestResult))) {
                 decideGlobals(
-                        new Span(
-                                globalsThrough(),
-                                oldestResult,
-                                List.of(new Span.Item(oldestResult, estimate.encode()))),
+                        new Span(globalsThrough(), oldestResult, List.of(new Span.Item(oldestResult, estimate))),
                         false);
             }
         }
@@ -162,6 +161,9 @@ final class TaskRoot {
         rows.update(stream, task, resultsThrough());
         long complete = Math.min(globalsThrough(), rows.through());
         long oldestResult = task.resultAfter(resultsThrough());
+        if (stream.mayCloseEarly() && oldestResult <= globalsThrough() && advanceEarly(oldestResult)) {
+            return;
+        }
         if (complete <= resultsThrough()) {
             if (stream.hasCeilingAt(oldestResult) && oldestResult <= globalsThrough()) {
                 decideAlone(
@@ -182,6 +184,23 @@ final class TaskRoot {
             decideAlone(oldestResult, keeper.count(oldestResult));
         } else {
             decideResults(FeedId.results(taskId), made, () -> List.of(headersUpTo(made, null)));
+        }
+    }
+
+    /** Says whether a result may go without silent homes. If so, its coverage was decided with its globals. */
+    private boolean advanceEarly(long windowEnd) {
+        try {
+            byte[] globals =
+                    control.machine().feed(FeedId.globals(taskId)).log().get(windowEnd);
+            EarlyGlobals early = globals == null ? null : EarlyGlobals.decode(globals);
+            if (early != null) {
+                Tally tally = Tally.decode(early.tally());
+                decideAlone(windowEnd, rows.hasAll(windowEnd, tally.coverage()) ? tally : null);
+            }
+            return early != null;
+        } catch (MissingSlidesException underRepair) {
+            loop.schedule(RETRY_DELAY_MS, wake);
+            return true;
         }
     }
 

@@ -4,11 +4,13 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
 import io.surety.ingest.Stamp;
+import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.hold.RollCall;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
+import io.surety.operators.early.Proposal;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
@@ -54,6 +56,12 @@ public final class PartitionCalls {
     /** Asks for the rows of some keys in a vertex's slides past {@code after}. */
     public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after) {}
 
+    /** Asks what a partition would show in a task's next result. */
+    public record EarlyRequest(FeedId blocks, long taskId, Proposal proposal) {}
+
+    /** Asks for what some keys have in a slide that has closed early. */
+    public record EarlySlideRequest(FeedId blocks, HashRange keys, long slide) {}
+
     /** A client's batch. */
     public record Send(Stamp stamp, byte[] batch) {}
 
@@ -87,6 +95,19 @@ public final class PartitionCalls {
                             in.getBoolean(),
                             in.getBoolean())),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
+
+    public static final Method<EarlySlideRequest, EarlySlide> EARLY_SLIDE = new Method<>(
+            "partition.early-slide",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.keys.from())
+                            .putVarint(request.keys.to())
+                            .putSigned(request.slide),
+                    in -> new EarlySlideRequest(
+                            FeedId.read(in), new HashRange(in.getVarint(), in.getVarint()), in.getSigned())),
+            new Codec<>((out, slide) -> slide.write(out), EarlySlide::read));
 
     public static final Method<byte[], byte[]> LEND =
             new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
@@ -148,6 +169,35 @@ public final class PartitionCalls {
                                     .putSigned(reached.slideReadings),
                             reached.failures),
                     in -> new RowsReached(in.getSigned(), in.getVarint(), in.getSigned(), FailedSlides.LIST.read(in))));
+
+    public static final Method<EarlyRequest, Proposal.Outcome> EARLY_ROWS = new Method<>(
+            "partition.early-rows",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.taskId)
+                            .putSigned(request.proposal.windowEnd())
+                            .putBytes(request.proposal.globals().encode())
+                            .putSigned(request.proposal.asOf()),
+                    in -> new EarlyRequest(
+                            FeedId.read(in),
+                            in.getVarint(),
+                            new Proposal(in.getSigned(), Globals.decode(in.getBytes()), in.getSigned()))),
+            new Codec<>(
+                    (out, outcome) -> out.putVarint(outcome.rows())
+                            .putVarint(outcome.silentRows())
+                            .putVarint(outcome.slideReadings())
+                            .putBoolean(outcome.early())
+                            .putBoolean(outcome.closed())
+                            .putBoolean(outcome.doubtful()),
+                    in -> new Proposal.Outcome(
+                            in.getVarint(),
+                            in.getVarint(),
+                            in.getVarint(),
+                            in.getBoolean(),
+                            in.getBoolean(),
+                            in.getBoolean())));
 
     /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
     public static final Method<RowsRequest, Span> NEXT_ROWS =

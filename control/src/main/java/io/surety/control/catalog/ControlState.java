@@ -186,7 +186,10 @@ public record ControlState(
         for (TaskEntry task : map.tasksOf(stream.id())) {
             closed = Math.max(closed, decidedClosed.getOrDefault(task.id(), Long.MIN_VALUE));
             Mark rows = marks.get(FeedId.rows(task.id(), 0).family());
-            closed = rows != null && rows.safe() > partition.rowsStart(task) ? Math.max(closed, rows.safe()) : closed;
+            // Rows that go without silent homes are made before their slide closes.
+            if (rows != null && rows.safe() > partition.rowsStart(task) && !stream.mayCloseEarly()) {
+                closed = Math.max(closed, rows.safe());
+            }
         }
         for (VertexEntry vertex : map.verticesBeside(stream.id())) {
             long safe = markOf(FeedId.vertex(vertex.id(), 0)).safe();

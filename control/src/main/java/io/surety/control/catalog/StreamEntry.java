@@ -78,6 +78,13 @@ public record StreamEntry(
         return new Timetable(firstTiming(), terms(), definition.wallClock());
     }
 
+    /** Whether some slide that may be open, or undecided, can have closed for only some homes. */
+    public boolean mayCloseEarly() {
+        return rateLimits.stream()
+                .anyMatch(terms -> Objects.requireNonNullElse(terms.timing(), firstTiming())
+                        .closesEarly());
+    }
+
     /** Its terms as they stand. Tentative ones are settled by their adoption, at the slide that it names. */
     public List<Terms> terms() {
         List<Terms> terms = new ArrayList<>(rateLimits);

@@ -38,7 +38,7 @@ final class Edges implements Inputs {
     }
 
     @Override
-    public @Nullable Delivery past(int edge, long slide) {
+    public @Nullable Delivery ahead(int edge, long slide) {
         Open input = open.computeIfAbsent(edge, _ -> new Open(site.open(edge, start, onInput)));
         input.askedAfter = slide;
         Delivery delivery = input.inlet.past(slide);
@@ -46,7 +46,7 @@ final class Edges implements Inputs {
             return null;
         }
         input.deliveredThrough = delivery.through();
-        return delivery.upTo(closedThrough());
+        return delivery;
     }
 
     @Override

@@ -29,6 +29,9 @@ public final class Debts {
 
     private final Second second;
     private final BitSet owing = new BitSet();
+    /** The keys that were due, and have not been silent for long enough to tell. */
+    private final BitSet undecided = new BitSet();
+
     private final List<Gap> pastFence = new ArrayList<>();
     private final long[] soughtAtHeirs;
     private final int reported;
@@ -36,9 +39,9 @@ public final class Debts {
     private boolean firm;
 
     /** The rhythms are as of some earlier slide. */
-    public Debts(BlockStore store, Rhythms rhythms, Second second) {
+    public Debts(BlockStore store, Sightings sightings, Rhythms rhythms, Second second) {
         this.second = second;
-        Sightings sightings = new Sightings(store);
+
         BitSet here = sightings.keysIn(second.slide);
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
@@ -76,6 +79,14 @@ public final class Debts {
         }
     }
 
+    BitSet undecided() {
+        return undecided;
+    }
+
+    public int owingHomes() {
+        return owingByHome.size();
+    }
+
     public Roll.Keys count() {
         return new Roll.Keys(
                 reported,
@@ -100,6 +111,7 @@ public final class Debts {
         long next = sightings.next(gap.id, second.slide, gap.lastTolerated());
         if (next == Long.MAX_VALUE && gap.lastTolerated() > second.fence) {
             pastFence.add(gap);
+            undecided.set(gap.id);
         } else {
             judge(gap, next);
         }
@@ -110,6 +122,8 @@ public final class Debts {
             owing.set(gap.id);
             owingByHome.addTo(gap.home, 1);
             firm |= !gap.rhythm.skips();
+        } else if (next == Long.MAX_VALUE) {
+            undecided.set(gap.id);
         }
     }
 }

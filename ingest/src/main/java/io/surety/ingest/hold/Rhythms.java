@@ -102,6 +102,10 @@ public final class Rhythms {
         return (newestKeys[id >>> 6] & 1L << id) != 0 ? newestSlide : lastSlides[id];
     }
 
+    boolean isKept(int id, long knownAfter) {
+        return id < idLimit() && lastSlide(id) > knownAfter && of(id).isKept();
+    }
+
     Rhythm of(int id) {
         return Rhythm.of(rhythms[id]);
     }

@@ -32,11 +32,11 @@ public record RollCall(long slide, long since, LongList sought) {
         return new RollCall(in.getSigned(), in.getSigned(), readLongs(in));
     }
 
-    static void writeLongs(ByteWriter out, LongList values) {
+    public static void writeLongs(ByteWriter out, LongList values) {
         PackedLongs.write(out.putVarint(values.size()), values.toLongArray(), 0, values.size());
     }
 
-    static LongList readLongs(ByteReader in) {
+    public static LongList readLongs(ByteReader in) {
         long[] values = new long[PackedLongs.readCount(in)];
         PackedLongs.read(in, values, 0, values.length);
         return LongList.of(values);

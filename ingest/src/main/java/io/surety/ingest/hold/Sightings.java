@@ -3,6 +3,7 @@ package io.surety.ingest.hold;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.SlideReadings;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -12,14 +13,23 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Finds keys in a store's open slides. It is good until the store changes. */
 public final class Sightings {
     private final BlockStore store;
+    private final LongFunction<@Nullable Block> elsewhere;
     private final BitSet textParts = new BitSet();
     private final Long2ObjectMap<BitSet> bySlide = new Long2ObjectOpenHashMap<>();
 
     public Sightings(BlockStore store) {
+        this(store, _ -> null);
+    }
+
+    /** @param elsewhere the readings of an open slide that the store does not keep, or null */
+    Sightings(BlockStore store, LongFunction<@Nullable Block> elsewhere) {
+        this.elsewhere = elsewhere;
         this.store = store;
         StreamSchema schema = store.schema();
         for (int part = 0; part < schema.keyColumns().size(); part++) {
@@ -54,6 +64,10 @@ public final class Sightings {
             keys = readings == null
                     ? new BitSet()
                     : BitSet.valueOf(readings.keyBits(store.keys().idLimit()));
+            Block other = elsewhere.apply(slide);
+            if (other != null) {
+                Arrays.stream(other.keyIds()).forEach(keys::set);
+            }
             bySlide.put(slide, keys);
         }
         return keys;

@@ -11,12 +11,18 @@ public interface Inputs {
      *
      * @param edge its place among the vertex's inputs
      */
+    default @Nullable Delivery past(int edge, long slide) {
+        Delivery delivery = ahead(edge, slide);
+        return delivery == null ? null : delivery.upTo(closedThrough());
+    }
+
+    /** Like {@link #past}, with the slides that have come but have not closed here. */
     @Nullable
-    Delivery past(int edge, long slide);
+    Delivery ahead(int edge, long slide);
 
     /** The local edge: the blocks of the partition that the operator runs at. */
     BlockSource blocks();
 
-    /** The last slide that this partition has closed. No delivery goes past it. */
+    /** The last slide that this partition has closed.  */
     long closedThrough();
 }

@@ -1,12 +1,18 @@
 package io.surety.operators.graph;
 
-import io.surety.operators.Globals;
+import io.surety.operators.EarlyGlobals;
+import io.surety.operators.early.EarlyRows;
+import io.surety.operators.early.EarlySite;
+import io.surety.operators.early.Proposal;
+import io.surety.operators.early.Runs;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.index.ValueIndexes;
+import io.surety.operators.rows.RowChanges;
 import io.surety.query.graph.History;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.HeapSize;
 import io.surety.storage.Span;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,16 +30,28 @@ public final class KeyedRows implements Operator {
     private final long first;
     private final Grant grant;
     private final Consumer<Span> onChangesAtBase;
+    private final @Nullable EarlySite site;
     private byte @Nullable [] checkpoint;
     private @Nullable KeyedOperators operators;
+    /** It has taken the operators over, while results may go without silent homes. */
+    private @Nullable EarlyRows early;
+
     private long position;
     private long expiresFrom = Long.MAX_VALUE;
 
     /**
      * @param origin the slide that the partition's blocks start after
      * @param onChangesAtBase told the changes at a base slide before its item, which has every row, is made
+     * @param site null if no slide ever closes early
      */
-    public KeyedRows(QueryPlan plan, ValueIndexes indexes, long origin, Consumer<Span> onChangesAtBase, Start start) {
+    public KeyedRows(
+            QueryPlan plan,
+            ValueIndexes indexes,
+            long origin,
+            Consumer<Span> onChangesAtBase,
+            @Nullable EarlySite site,
+            Start start) {
+        this.site = site;
         this.plan = plan;
         this.indexes = indexes;
         this.origin = origin;
@@ -58,7 +76,22 @@ public final class KeyedRows implements Operator {
         if (running == null) {
             return false;
         }
+        if (early != null) {
+            return advanceEarly(early, in, out);
+        }
         Delivery globals = in.past(GLOBALS, position);
+        if (site != null && (site.blocks().any() || site.question() != null)) {
+            long next = plan.resultAfter(position);
+            Proposal decided = decided(in.ahead(GLOBALS, position), next);
+            Proposal result = decided == null ? site.question() : decided;
+            if (result != null && result.windowEnd() == next && !result.isWhole()) {
+                if (running.settle()) {
+                    early = earlyRows(site, running, result, running.wholeRows());
+                }
+                return true;
+            }
+            globals = globals == null ? null : globals.upTo(lastWhole(globals));
+        }
         if (globals == null) {
             return in.closedThrough() >= position && running.prepare();
         }
@@ -71,6 +104,48 @@ public final class KeyedRows implements Operator {
         return true;
     }
 
+    private boolean advanceEarly(EarlyRows rows, Inputs in, Output out) {
+        long next = plan.resultAfter(position);
+        Delivery globals = in.ahead(GLOBALS, position);
+        if (globals != null && globals.through() < next) {
+            emit(globals.through(), List.of(), out);
+            return true;
+        }
+        boolean more = rows.advance(next, decided(globals, next), in.closedThrough(), items -> emit(next, items, out));
+        early = rows.isOver() && position == next ? null : rows;
+        return more;
+    }
+
+    private void emit(long through, List<Span.Item> items, Output out) {
+        Span span = new Span(position, through, items);
+        position = through;
+        out.emit(span);
+    }
+
+    private EarlyRows earlyRows(EarlySite at, KeyedOperators exact, Proposal last, @Nullable RowChanges lastRows) {
+        return new EarlyRows(
+                plan, first, at, new Runs(exact, at.blocks(), indexes, origin, grant::hold), last, lastRows);
+    }
+
+    /** Of the first result in a delivery, or null if that has not come. */
+    private @Nullable Proposal decided(@Nullable Delivery globals, long windowEnd) {
+        if (globals == null || globals.through() < windowEnd) {
+            return null;
+        }
+        boolean present =
+                !globals.pieces().isEmpty() && globals.pieces().getFirst().slide() == windowEnd;
+        return Proposal.decided(
+                plan, windowEnd, present ? globals.pieces().getFirst().value() : null);
+    }
+
+    private static long lastWhole(Delivery globals) {
+        return globals.pieces().stream()
+                .filter(piece -> EarlyGlobals.decode(piece.value()) != null)
+                .mapToLong(piece -> piece.slide() - 1)
+                .findFirst()
+                .orElse(globals.through());
+    }
+
     @Override
     public long position() {
         return position;
@@ -78,12 +153,12 @@ public final class KeyedRows implements Operator {
 
     @Override
     public long heapBytes() {
-        return operators == null ? HeapSize.of(checkpoint) : operators.heapBytes();
+        return early != null ? early.heapBytes() : operators == null ? HeapSize.of(checkpoint) : operators.heapBytes();
     }
 
     @Override
     public @Nullable Supplier<byte[]> checkpoint() {
-        return operators != null && operators.canCheckpoint() ? operators::checkpoint : null;
+        return early == null && operators != null && operators.canCheckpoint() ? operators::checkpoint : null;
     }
 
     /** Operators that were restored must first expire the blocks that their checkpoint counted. */
@@ -103,6 +178,9 @@ public final class KeyedRows implements Operator {
 
     @Override
     public void stop() {
+        if (early != null) {
+            early.close();
+        }
         if (operators != null) {
             operators.close();
         }
@@ -111,17 +189,12 @@ public final class KeyedRows implements Operator {
     /** Operators that start part-way need the globals of the result that they start from. Null until those have come. */
     private @Nullable KeyedOperators begin(Inputs in) {
         long last = plan.resultThrough(position);
-        Globals globals = Globals.ofEmptyWindows(plan);
-        if (last > first) {
-            Delivery known = in.past(GLOBALS, last - 1);
-            if (known == null) {
-                return null;
-            }
-            if (!known.pieces().isEmpty() && known.pieces().getFirst().slide() == last) {
-                globals = Globals.decode(known.pieces().getFirst().value());
-            }
+        Proposal known = last > first ? decided(in.ahead(GLOBALS, last - 1), last) : Proposal.decided(plan, last, null);
+        if (known == null || (last > first && known.isWhole() && in.closedThrough() < last)) {
+            return null;
         }
-        KeyedOperators begun = new KeyedOperators(plan, in.blocks(), indexes, origin, first + 1, position, globals);
+        KeyedOperators begun =
+                new KeyedOperators(plan, in.blocks(), indexes, origin, first + 1, position, known.globals());
         operators = begun;
         if (checkpoint != null) {
             begun.restore(checkpoint);
@@ -129,6 +202,9 @@ public final class KeyedRows implements Operator {
             checkpoint = null;
         }
         begun.growOnlyIf(grant::hold);
+        if (!known.isWhole()) {
+            early = earlyRows(Objects.requireNonNull(site), begun, known, null);
+        }
         return begun;
     }
 }

@@ -6,6 +6,7 @@ import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.rows.PartitionRows;
+import io.surety.operators.rows.RowChanges;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.KeyedPlan;
@@ -128,6 +129,11 @@ public final class KeyedOperators {
      * includes taking in the next result's blocks, so it is worth calling when a slide closes, before its globals come.
      */
     public boolean prepare() {
+        return prepareFor(nextResult());
+    }
+
+    /** The same towards any result that the windows have not passed. */
+    public boolean prepareFor(long windowEnd) {
         Slice slice = new Slice(sliceReadings);
         if (target != null) {
             if (target.windowEnd > position) {
@@ -136,7 +142,7 @@ public final class KeyedOperators {
             finish(target, slice, new ArrayList<>());
             return true;
         }
-        if (!slideTo(nextResult(), slice)) {
+        if (!slideTo(windowEnd, slice)) {
             return true;
         }
         boolean more = !rows.sortKeys(slice);
@@ -144,6 +150,47 @@ public final class KeyedOperators {
             more |= window.prepareThresholds(slice);
         }
         return more;
+    }
+
+    /** Works on the rows of their position, and says whether those are done. */
+    public boolean settle() {
+        if (target != null) {
+            finish(target, new Slice(sliceReadings), new ArrayList<>());
+        }
+        return target == null;
+    }
+
+    /** Once they have settled, makes a result their position and gives no item for it. It may be the last one, with other globals. */
+    public void skipTo(long windowEnd, Globals globals) {
+        position = windowEnd;
+        target = new Target(windowEnd, globals);
+    }
+
+    /** Once they have settled, see {@link PartitionRows#whole}. */
+    public RowChanges wholeRows() {
+        return rows.whole();
+    }
+
+    /**
+     * Works towards other operators that start at a result, from as much of their state as can be saved. Null until that is done.
+     *
+     * @param blocks it has all that these have read
+     */
+    public @Nullable KeyedOperators fork(
+            BlockSource blocks, ValueIndexes indexes, long origin, long windowEnd, Globals globals) {
+        if (!settle() || !slideTo(windowEnd, new Slice(sliceReadings))) {
+            return null;
+        }
+        KeyedOperators fork =
+                new KeyedOperators(plan, blocks, indexes, origin, firstResult, windowEnd, globals, sliceReadings);
+        for (int index = 0; index < windows.size(); index++) {
+            if (windows.get(index).window().canWrite(windowEnd)) {
+                ByteWriter saved = new ByteWriter();
+                windows.get(index).window().write(saved);
+                fork.windows.get(index).window().restore(new ByteReader(saved.toBytes()), windowEnd);
+            }
+        }
+        return fork;
     }
 
     /** Lets go of the indexes, which they share with other tasks. Operators that are dropped must be closed. */

@@ -4,7 +4,7 @@ package io.surety.operators.keyed;
 public final class OutOfRoomException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    OutOfRoomException() {
+    public OutOfRoomException() {
         super("the operators have no room to grow");
     }
 }

@@ -46,6 +46,7 @@ final class ItemWriter {
         ByteWriter out = new ByteWriter();
         item.writeHeader(out, parts.stream().anyMatch(part -> part.columns.hasFailure()));
         parts.forEach(part -> part.columns.write(out));
+        item.writeWithheld(out);
         return out.toBytes();
     }
 }

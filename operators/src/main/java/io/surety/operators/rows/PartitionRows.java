@@ -153,14 +153,22 @@ public final class PartitionRows {
     /** Works towards an item with every row, in place of the one just taken. Null until it is done, and nothing else may be called. */
     public byte @Nullable [] base(Slice slice) {
         if (base == null) {
-            List<RowChanges.Delta> whole = tables.stream()
-                    .map(table -> new RowChanges.Delta(table.rows(), List.of()))
-                    .toList();
-            base = new ItemWriter(plan, new RowChanges(true, rowCount(), takenFailures, whole));
+            base = new ItemWriter(plan, whole());
         }
         byte[] item = base.write(slice);
         base = item == null ? base : null;
         return item;
+    }
+
+    /** Every row of the slide just ended. They are made as they are read, which must be before anything changes. */
+    public RowChanges whole() {
+        return new RowChanges(
+                true,
+                rowCount(),
+                takenFailures,
+                tables.stream()
+                        .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+                        .toList());
     }
 
     private List<String> failuresOf(IntFunction<@Nullable String> windowFailure) {

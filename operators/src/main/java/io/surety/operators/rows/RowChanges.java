@@ -7,8 +7,11 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.plan.KeyedPlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param failures why this partition's feeds fail, from this slide until the next item: none, one for all of them, or one
  *     for each, which is empty for a feed that is sound
  * @param feeds one for each of the plan's feeds
+ * @param withheld the last known number of rows of each silent home that had any, from this slide until the next item
  */
-public record RowChanges(boolean base, int rowCount, List<String> failures, List<Delta> feeds) {
+public record RowChanges(
+        boolean base, int rowCount, List<String> failures, List<Delta> feeds, SortedMap<Long, Integer> withheld) {
     private static final int SHORTEST_READ_BYTES = 128;
 
     private static final int VERSION = 1;
 
     /** Only for feeds that fail differently, and for failed columns, so that every other item has the bytes that it had in earlier releases. */
     private static final int FAILURES_BY_FEED_VERSION = 2;
+    /** Only for items that withhold rows. It is the last version, with the homes at the end. */
+    private static final int WITHHELD_VERSION = 3;
 
     /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
     public record Delta(List<Row> upserted, List<Row> removedKeys) {}
@@ -37,6 +44,10 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
         if (failures.stream().distinct().count() == 1) {
             failures = failures.getFirst().isEmpty() ? List.of() : List.of(failures.getFirst());
         }
+    }
+
+    public RowChanges(boolean base, int rowCount, List<String> failures, List<Delta> feeds) {
+        this(base, rowCount, failures, feeds, Collections.emptySortedMap());
     }
 
     /** Why some feed fails, if one does. */
@@ -57,11 +68,18 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
     }
 
     void writeHeader(ByteWriter out, boolean someColumnFailed) {
-        boolean byFeed = failures.size() > 1 || someColumnFailed;
-        out.putByte(byFeed ? FAILURES_BY_FEED_VERSION : VERSION);
+        boolean byFeed = failures.size() > 1 || someColumnFailed || !withheld.isEmpty();
+        out.putByte(!withheld.isEmpty() ? WITHHELD_VERSION : byFeed ? FAILURES_BY_FEED_VERSION : VERSION);
         out.putBoolean(base).putVarint(rowCount).putString(Objects.requireNonNullElse(failure(), ""));
         for (int feed = 0; byFeed && feed < feeds.size(); feed++) {
             out.putString(Objects.requireNonNullElse(failureOf(feed), ""));
+        }
+    }
+
+    void writeWithheld(ByteWriter out) {
+        if (!withheld.isEmpty()) {
+            out.putVarint(withheld.size());
+            withheld.forEach((home, rows) -> out.putSigned(home).putVarint(rows));
         }
     }
 
@@ -80,7 +98,11 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
             List<Row> upserted = RowColumns.read(in, feed.columns(), growth);
             feeds.add(new Delta(upserted, RowColumns.read(in, feed.columns().subList(0, feed.keyCount()), growth)));
         }
-        return new RowChanges(header.base, header.rowCount, failures, feeds);
+        SortedMap<Long, Integer> withheld = new TreeMap<>();
+        for (int left = encoded[0] == WITHHELD_VERSION ? in.getCount(in.remaining()) : 0; left > 0; left--) {
+            withheld.put(in.getSigned(), in.getCount(Integer.MAX_VALUE));
+        }
+        return new RowChanges(header.base, header.rowCount, failures, feeds, withheld);
     }
 
     /** An item without its rows, given a way to read so many of its first bytes. */
@@ -107,7 +129,7 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
 
     private static RowChanges readHeader(ByteReader in) {
         int version = in.getByte();
-        if (version != VERSION && version != FAILURES_BY_FEED_VERSION) {
+        if (version < VERSION || version > WITHHELD_VERSION) {
             throw new MalformedBytesException("row changes have the unknown version " + version);
         }
         boolean base = in.getBoolean();

@@ -13,10 +13,13 @@ import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -56,9 +59,9 @@ final class RowKeys {
         return sorted.subList(first, end);
     }
 
-    /** Passes the keys of a result's rows that are in withheld partitions. Unless those are all, the rows must stand alone. */
-    static Predicate<Row> withheld(QueryPlan plan, List<HashRange> withheld) {
-        if (withheld.isEmpty() || withheld.contains(HashRange.ALL)) {
+    /** Passes the keys of a result's rows that are in withheld partitions, or of silent homes. Unless those are all, the rows must stand alone. */
+    static Predicate<Row> withheld(QueryPlan plan, List<HashRange> withheld, List<Set<Long>> silent) {
+        if ((withheld.isEmpty() && silent.isEmpty()) || withheld.contains(HashRange.ALL)) {
             return _ -> !withheld.isEmpty();
         }
         Gather.Branch branch = plan.gather().rows();
@@ -75,7 +78,11 @@ final class RowKeys {
                             .indexOf(true);
         }
         ToLongFunction<Row> hash = hashOf(column, type);
-        return key -> withheld.stream().anyMatch(keys -> keys.contains(hash.applyAsLong(key)));
+        ToLongFunction<Row> home = homeOf(column, type);
+        LongSet homes = new LongOpenHashSet();
+        silent.forEach(homes::addAll);
+        return key -> homes.contains(home.applyAsLong(key))
+                || withheld.stream().anyMatch(keys -> keys.contains(hash.applyAsLong(key)));
     }
 
     /** Passes the rows of a feed whose routing column hashes into a range. */
@@ -88,9 +95,15 @@ final class RowKeys {
     }
 
     private static ToLongFunction<Row> hashOf(int column, ColumnType type) {
+        ToLongFunction<Row> home = homeOf(column, type);
+        return row -> Routing.hashOf(home.applyAsLong(row));
+    }
+
+    /** As {@link io.surety.storage.block.Homes} names it, given the stream's first key column. */
+    static ToLongFunction<Row> homeOf(int column, ColumnType type) {
         return type.kind() == ColumnType.Kind.VARCHAR
-                ? row -> Routing.hashOf(row.isNull(column) ? "" : row.text(column))
-                : row -> Routing.hashOf(row.number(column));
+                ? row -> Routing.digestOf(row.isNull(column) ? "" : row.text(column))
+                : row -> row.number(column);
     }
 
     private static void set(Row key, int index, Column column, String text) {

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -33,10 +34,13 @@ public final class RowView {
     /** Past this many, changes go through the stages without waiting for a result, so a long replay stays bounded. */
     private static final int MAX_PENDING_CHANGES = 1 << 18;
 
+    private static final int SILENT_HOME_BYTES = 128;
+
     private final QueryPlan plan;
     private final Growth growth = new Growth();
     private final List<FeedCopy> feeds = new ArrayList<>();
     private final Map<Integer, RowChanges> failingPartitions = new TreeMap<>();
+    private final Map<Integer, Set<Long>> silentHomes = new TreeMap<>();
     private final List<BranchRows> summaries = new ArrayList<>();
     private final BranchRows rows;
     private final JsonRows json;
@@ -47,6 +51,7 @@ public final class RowView {
     private Scalars scalars;
 
     private String heading = "";
+    private List<Set<Long>> publishedSilent = List.of();
 
     /** Starts with no rows, and keeps only those whose keys hash into a share. */
     public RowView(QueryPlan plan, HashRange share) {
@@ -102,6 +107,9 @@ public final class RowView {
     }
 
     private void copy(int partition, RowChanges item) {
+        silentHomes.compute(
+                partition,
+                (_, _) -> item.withheld().isEmpty() ? null : item.withheld().keySet());
         failingPartitions.compute(
                 partition,
                 (_, _) -> item.failure() == null ? null : new RowChanges(false, 0, item.failures(), List.of()));
@@ -153,6 +161,7 @@ public final class RowView {
 
     /** Makes the settled result, which has not failed, the one that is written. It stays so while later changes are applied. */
     public void publish() {
+        publishedSilent = List.copyOf(silentHomes.values());
         boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
         try (var _ = growth.step()) {
             List<Row> replaced = summed ? rows.replacedRows() : List.of();
@@ -169,7 +178,8 @@ public final class RowView {
      */
     public Selection select(List<String> key, @Nullable NetChanges sum) {
         Selection selection = selections.computeIfAbsent(
-                RowKeys.prefixOf(plan.gather().keys(), key), prefix -> new Selection(plan, rows, json, growth, prefix));
+                RowKeys.prefixOf(plan.gather().keys(), key),
+                prefix -> new Selection(plan, rows, json, growth, prefix, () -> publishedSilent));
         selection.join(sum);
         return selection;
     }
@@ -184,6 +194,8 @@ public final class RowView {
         return feeds.stream().mapToLong(FeedCopy::heapBytes).sum()
                 + summaries.stream().mapToLong(BranchRows::heapBytes).sum()
                 + rows.heapBytes()
+                + SILENT_HOME_BYTES
+                        * silentHomes.values().stream().mapToLong(Set::size).sum()
                 + selections.values().stream().mapToLong(Selection::heapBytes).sum();
     }
 

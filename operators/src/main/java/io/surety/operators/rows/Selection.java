@@ -7,7 +7,9 @@ import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ public final class Selection {
     private final JsonRows json;
     private final Growth growth;
     private final Row prefix;
+    private final Supplier<List<Set<Long>>> silentHomes;
     private final List<NetChanges> sums = new ArrayList<>();
     private RowChanges.Delta latest = new RowChanges.Delta(List.of(), List.of());
     private JsonRows.@Nullable Rendered rendered;
@@ -27,7 +30,14 @@ public final class Selection {
 
     private int users;
 
-    Selection(QueryPlan plan, BranchRows source, JsonRows json, Growth growth, Row prefix) {
+    Selection(
+            QueryPlan plan,
+            BranchRows source,
+            JsonRows json,
+            Growth growth,
+            Row prefix,
+            Supplier<List<Set<Long>>> silentHomes) {
+        this.silentHomes = silentHomes;
         this.growth = growth;
         this.plan = plan;
         this.source = source;
@@ -63,7 +73,7 @@ public final class Selection {
                 changes = sum.take();
                 growth.borrow(takenBytes);
             }
-            json.writeChanges(changes, RowKeys.withheld(plan, withheld), out);
+            json.writeChanges(changes, RowKeys.withheld(plan, withheld, silentHomes.get()), out);
         });
     }
 

@@ -131,21 +131,20 @@ public final class RestartHarness {
         }
 
         @Override
-        public Delivery past(int edge, long slide) {
+        public Delivery ahead(int edge, long slide) {
             Input input = edges.get(edge);
             assertThat(slide).isGreaterThanOrEqualTo(input.history.readsAfter(from));
             return pulled.add(List.of((long) edge, slide))
                     ? null
                     : new Delivery(
-                                    slide,
-                                    Long.MAX_VALUE,
-                                    input.pieces.stream()
-                                            .map(piece -> input.ofTable && piece.slide() <= from
-                                                    ? new Delivery.Piece(from + 1, 0, piece.value())
-                                                    : piece)
-                                            .filter(piece -> piece.slide() > slide)
-                                            .toList())
-                            .upTo(closed);
+                            slide,
+                            Long.MAX_VALUE,
+                            input.pieces.stream()
+                                    .map(piece -> input.ofTable && piece.slide() <= from
+                                            ? new Delivery.Piece(from + 1, 0, piece.value())
+                                            : piece)
+                                    .filter(piece -> piece.slide() > slide)
+                                    .toList());
         }
 
         @Override

@@ -52,7 +52,9 @@ class RestartsTest {
         }
 
         List<Span.Item> changes = new RestartHarness(
-                        start -> new KeyedRows(plan, new IndexDisk().indexes(), FIRST, _ -> {}, start), FIRST, LAST)
+                        start -> new KeyedRows(plan, new IndexDisk().indexes(), FIRST, _ -> {}, null, start),
+                        FIRST,
+                        LAST)
                 .local(KeyedRows.historyOf(plan), blocks)
                 .edge(History.bases(slide), globals)
                 .check();

@@ -27,6 +27,7 @@ public final class StreamFields {
     private static final Pattern COLUMN_NAME = Pattern.compile("\\P{Cntrl}{1,64}");
     private static final Pattern DECIMAL = Pattern.compile("DECIMAL *\\( *(\\d{1,4}) *(?:, *(\\d{1,4}) *)?\\)");
     private static final List<String> CLOCKS = List.of("wall", "manual");
+    private static final List<String> OUTAGE_KEYS = List.of("all", "silent");
     private static final List<String> VALUE_RANGES = List.of("moving", "fixed");
     private static final List<String> TIME_UNITS = List.of("s", "ms", "us", "ns");
     private static final List<Long> TIME_UNIT_NANOS = List.of(1_000_000_000L, 1_000_000L, 1000L, 1L);
@@ -83,9 +84,12 @@ public final class StreamFields {
         }
         out.put("lateness", Durations.format(schema.latenessMs()));
         if (stream.outage() != null) {
-            out.putObject("outage")
+            ObjectNode outage = out.putObject("outage")
                     .put("below", stream.outage().below())
                     .put("lateness", Durations.format(stream.outage().latenessMs()));
+            if (stream.outage().keys() != Outage.Keys.ALL) {
+                outage.put("keys", OUTAGE_KEYS.get(stream.outage().keys().ordinal()));
+            }
         }
         out.put("ahead", Durations.format(schema.aheadMs()));
         out.put("remember", Durations.format(schema.rememberMs()));
@@ -152,7 +156,8 @@ public final class StreamFields {
         if (!outage.isPresent()) {
             return null;
         }
-        double below = outage.withFields("below", "lateness").get("below").fraction();
+        double below =
+                outage.withFields("below", "lateness", "keys").get("below").fraction();
         if (below == 0) {
             throw outage.get("below").error("must be more than 0, or no second would ever be held");
         }
@@ -161,7 +166,8 @@ public final class StreamFields {
             throw outage.get("lateness")
                     .error("must be longer than the stream's lateness of " + Durations.format(schema.latenessMs()));
         }
-        return new Outage(below, latenessMs);
+        Entry keys = outage.get("keys");
+        return new Outage(below, latenessMs, Outage.Keys.values()[keys.isPresent() ? keys.choice(OUTAGE_KEYS) : 0]);
     }
 
     private void readColumns(Entry declared) {

@@ -108,11 +108,16 @@ public final class BlockStore implements BlockSource {
         for (int row = 0; row < batch.size(); row++) {
             long timeMs = batch.longs(schema.timeColumn())[row];
             SlideReadings readings = openOrStart(StreamSchema.slideOf(timeMs));
-            int id = keys.find(batch, row);
-            id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
-            keys.noteReading(id, timeMs, batch.sequenceOf(row));
-            readings.add(id, batch, row);
+            readings.add(noteKey(batch, row), batch, row);
         }
+    }
+
+    /** Tells the key table of a row, and returns its key's id. */
+    public int noteKey(ReadingBatch batch, int row) {
+        int id = keys.find(batch, row);
+        id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
+        keys.noteReading(id, batch.longs(schema.timeColumn())[row], batch.sequenceOf(row));
+        return id;
     }
 
     /** Forgets an open slide's readings, none of which may have spilled. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's index of one measure over windows of one length. It holds the periods that its readers' windows meet. */
 final class ValueIndex {
@@ -26,6 +27,10 @@ final class ValueIndex {
     private final Map<Long, Period> periods = new TreeMap<>();
     private final Map<String, IndexFile> files = new TreeMap<>();
     private final List<IndexReader> readers = new ArrayList<>();
+    /** A fork takes from it the periods that end by {@link #sharedThrough}. */
+    private @Nullable ValueIndex parent;
+
+    private long sharedThrough;
 
     ValueIndex(Disk disk, String directory, long windowSeconds, int runEntries) {
         this.disk = disk;
@@ -35,7 +40,17 @@ final class ValueIndex {
         periodSeconds = Math.max(LEAST_PERIOD_SECONDS, Math.ceilDiv(windowSeconds, PERIODS_PER_WINDOW));
     }
 
+    ValueIndex fork(String ownDirectory, long sameThrough) {
+        ValueIndex fork = new ValueIndex(disk, ownDirectory, windowSeconds, runEntries);
+        fork.parent = this;
+        fork.sharedThrough = sameThrough;
+        return fork;
+    }
+
     void join(IndexReader reader) {
+        if (parent != null) {
+            parent.join(reader);
+        }
         readers.add(reader);
     }
 
@@ -47,6 +62,12 @@ final class ValueIndex {
             periods.clear();
             workspace = new Workspace();
         }
+        if (parent != null) {
+            parent.leave(reader);
+            if (readers.isEmpty()) {
+                disk.delete(directory);
+            }
+        }
     }
 
     boolean hasReaders() {
@@ -54,6 +75,9 @@ final class ValueIndex {
     }
 
     Period periodOf(long slide) {
+        if (parent != null && Math.ceilDiv(slide, periodSeconds) * periodSeconds <= sharedThrough) {
+            return parent.periodOf(slide);
+        }
         return periods.computeIfAbsent(Math.floorDiv(slide - 1, periodSeconds), number -> {
             IndexFile file = files.computeIfAbsent(
                     Long.toString(fileOf(slide)), name -> new IndexFile(disk, directory + "/" + name));

@@ -28,6 +28,9 @@ public final class ValueIndexes {
     private final int runEntries;
     private final Map<String, ValueIndex> byName = new TreeMap<>();
     private @Nullable List<QueryPlan> lastPlans;
+    private @Nullable ValueIndexes parent;
+    private long sharedThrough;
+    private int forks;
 
     public ValueIndexes(Disk disk, String directory) {
         this(disk, directory, RUN_ENTRIES);
@@ -41,10 +44,27 @@ public final class ValueIndexes {
 
     /** The reader must be closed. */
     public IndexReader open(WindowAggregation plan, Measure measure, WindowReadings window) {
-        ValueIndex index = byName.computeIfAbsent(
-                nameOf(plan, measure),
-                name -> new ValueIndex(disk, directory + "/" + name, plan.windowSeconds(), runEntries));
-        return new IndexReader(index, window);
+        return new IndexReader(indexOf(nameOf(plan, measure), plan.windowSeconds()), window);
+    }
+
+    /** For blocks that differ from the partition's past a slide. Each lasts until its readers are closed. */
+    public ValueIndexes fork(long sameThrough) {
+        ValueIndexes fork = new ValueIndexes(disk, forksDirectory() + "/" + forks++, runEntries);
+        fork.parent = this;
+        fork.sharedThrough = sameThrough;
+        return fork;
+    }
+
+    private ValueIndex indexOf(String name, long windowSeconds) {
+        return byName.computeIfAbsent(
+                name,
+                _ -> parent == null
+                        ? new ValueIndex(disk, directory + "/" + name, windowSeconds, runEntries)
+                        : parent.indexOf(name, windowSeconds).fork(directory + "-" + name, sharedThrough));
+    }
+
+    private String forksDirectory() {
+        return directory + "-forks";
     }
 
     /** Deletes the indexes that none of these plans uses, once their readers have gone. */
@@ -53,6 +73,9 @@ public final class ValueIndexes {
             return;
         }
         lastPlans = plans;
+        if (forks == 0 && !disk.list(forksDirectory()).isEmpty()) {
+            disk.delete(forksDirectory());
+        }
         Set<String> unused = new TreeSet<>(disk.list(directory));
         unused.addAll(byName.keySet());
         unused.removeAll(plans.stream()

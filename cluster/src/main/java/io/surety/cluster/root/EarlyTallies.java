@@ -1,0 +1,109 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.PartitionCalls;
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.Async;
+import io.surety.operators.EarlyGlobals;
+import io.surety.operators.early.Proposal;
+import io.surety.platform.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the partitions what a result would cover if it went without the silent homes. Rows are written once, so that must be known
+ * before the globals are decided.
+ *
+ * @param lastDecided the coverage of the result before
+ */
+record EarlyTallies(
+        NodeServices services, Loop loop, long taskId, RowProgress rows, Supplier<ResultHeader.Coverage> lastDecided) {
+    /**
+     * Globals that can be decided, and the coverage that their result will have.
+     */
+    record Offer(byte[] globals, double coverage) {}
+
+    /** A partition that does not answer in time is withheld whole. Empty if nothing is known of its rows. */
+    CompletableFuture<Optional<Offer>> weigh(StreamEntry stream, Proposal proposal, long patienceMs) {
+        List<PartitionEntry> owners = stream.ownersOf(proposal.windowEnd());
+        List<CompletableFuture<Optional<Proposal.Outcome>>> outcomes = owners.stream()
+                .map(owner -> ask(
+                        new PartitionCalls.EarlyRequest(FeedId.blocks(stream.id(), owner.number()), taskId, proposal),
+                        owner,
+                        patienceMs))
+                .toList();
+        return Async.map(loop, Async.all(loop, outcomes), all -> offerOf(proposal, owners, all));
+    }
+
+    /** Every replica is asked, since each then has its rows ready for the decision. */
+    private CompletableFuture<Optional<Proposal.Outcome>> ask(
+            PartitionCalls.EarlyRequest request, PartitionEntry owner, long patienceMs) {
+        CompletableFuture<Optional<Proposal.Outcome>> outcome = services.links()
+                .rpc()
+                .askAny(owner.placement().computing(), 0, PartitionCalls.EARLY_ROWS, request)
+                .thenApply(answer -> Optional.of(answer.value()).filter(sure -> !sure.doubtful()));
+        return Async.orElse(Async.within(loop, patienceMs, "a count of rows", outcome), Optional.empty());
+    }
+
+    private Optional<Offer> offerOf(
+            Proposal proposal, List<PartitionEntry> owners, List<Optional<Proposal.Outcome>> outcomes) {
+        if (outcomes.stream()
+                .allMatch(outcome -> outcome.filter(Proposal.Outcome::closed).isPresent())) {
+            return Optional.of(new Offer(proposal.globals().encode(), 1));
+        }
+        int numbers = 1 + owners.stream().mapToInt(PartitionEntry::number).max().orElseThrow();
+        List<Long> counts = new ArrayList<>(Collections.nCopies(numbers, 0L));
+        List<ResultHeader.Withheld> withheld = new ArrayList<>();
+        List<ResultHeader.Withheld> early = new ArrayList<>();
+        SortedMap<Integer, ResultHeader.Inherited> inherited = new TreeMap<>();
+        long silentRows = 0;
+        long readings = 0;
+        for (int index = 0; index < owners.size(); index++) {
+            int number = owners.get(index).number();
+            ResultHeader.Withheld part =
+                    new ResultHeader.Withheld(number, owners.get(index).keys());
+            Proposal.Outcome outcome = outcomes.get(index).orElse(null);
+            if (outcome != null) {
+                counts.set(number, outcome.rows() + outcome.silentRows());
+                silentRows += outcome.silentRows();
+                readings += outcome.slideReadings();
+                if (outcome.early()) {
+                    early.add(part);
+                }
+                continue;
+            }
+            ResultHeader.Inherited known = lastKnown(number);
+            if (known == null) {
+                return Optional.empty();
+            }
+            withheld.add(part);
+            counts.set(number, known.ancestor() == number ? known.rows() : RowCounts.UNKNOWN);
+            if (known.ancestor() != number) {
+                inherited.put(number, known);
+            }
+        }
+        Tally tally = new Tally(
+                ResultHeader.Coverage.of(withheld, counts, inherited, new ResultHeader.Silent(early, silentRows)),
+                readings);
+        return Optional.of(new Offer(
+                new EarlyGlobals(proposal.globals(), proposal.asOf(), tally.encode()).encode(),
+                tally.coverage().share()));
+    }
+
+    /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */
+    private ResultHeader.@Nullable Inherited lastKnown(int partition) {
+        ResultHeader.Inherited reported = rows.lastKnown(partition);
+        ResultHeader.Inherited decided = lastDecided.get().legacyOf(reported == null ? partition : reported.ancestor());
+        return reported == null || (decided != null && decided.rows() > reported.rows()) ? decided : reported;
+    }
+}
