@@ -1,6 +1,5 @@
 package io.surety.operators.keyed.ordered;
 
-import io.surety.protocol.bytes.ByteWriter;
 import java.util.Arrays;
 
 /** Children in value order, with the readings under each. The first child also takes every lower value. */
@@ -13,6 +12,7 @@ final class CountBranch implements CountNode {
     private long[] lowests;
     private long[] totals;
     private int size;
+    private long childBytes;
 
     /** A new root, over the halves of the old one. */
     CountBranch(CountNode lower, long lowerTotal, Half upper) {
@@ -26,10 +26,12 @@ final class CountBranch implements CountNode {
         this.lowests = lowests;
         this.totals = totals;
         this.size = children.length;
+        this.childBytes =
+                Arrays.stream(children).mapToLong(CountNode::heapBytes).sum();
     }
 
     @Override
-    public void merge(Entries changes, int from, int to, ByteWriter scratch) {
+    public void merge(Entries changes, int from, int to, CountLeaf.Scratch scratch) {
         for (int start = from; start < to; ) {
             int found = Arrays.binarySearch(lowests, 1, size, changes.values[start]);
             int index = found >= 0 ? found : -found - 2;
@@ -37,20 +39,22 @@ final class CountBranch implements CountNode {
             while (end < to && (index + 1 == size || changes.values[end] < lowests[index + 1])) {
                 end++;
             }
+            childBytes -= children[index].heapBytes();
             children[index].merge(changes, start, end, scratch);
             totals[index] += changes.total(start, end);
-            tidy(index, scratch);
+            childBytes += tidy(index, scratch);
             start = end;
         }
     }
 
-    /** The last child stays even when empty, for the changes that are still to come. */
-    private void tidy(int index, ByteWriter scratch) {
+    /** The last child stays even when empty, for the changes that are still to come. Returns the bytes now in its place. */
+    private long tidy(int index, CountLeaf.Scratch scratch) {
         CountNode child = children[index];
         if (totals[index] == 0 && size > 1) {
             shift(index + 1, -1);
             // Lets go of the emptied child, or of a stale copy of a live one.
             children[size] = children[0];
+            return 0;
         } else if (child.isOverfull()) {
             Half upper = child.split(scratch);
             shift(index + 1, 1);
@@ -58,17 +62,19 @@ final class CountBranch implements CountNode {
             children[index + 1] = upper.node();
             lowests[index + 1] = upper.lowest();
             totals[index + 1] = upper.total();
+            return child.heapBytes() + upper.node().heapBytes();
         }
+        return child.heapBytes();
     }
 
     @Override
-    public long readLeafAt(long rank, Entries out) {
+    public long readLeafAt(long rank, Entries out, CountLeaf.Scratch scratch) {
         long left = rank;
         int index = 0;
         while (left > totals[index]) {
             left -= totals[index++];
         }
-        return rank - left + children[index].readLeafAt(left, out);
+        return rank - left + children[index].readLeafAt(left, out, scratch);
     }
 
     @Override
@@ -77,18 +83,19 @@ final class CountBranch implements CountNode {
     }
 
     @Override
-    public long roughBytes() {
-        return size * children[size / 2].roughBytes() + OVERHEAD_BYTES;
+    public long heapBytes() {
+        return childBytes + OVERHEAD_BYTES;
     }
 
     @Override
-    public Half split(ByteWriter scratch) {
+    public Half split(CountLeaf.Scratch scratch) {
         int middle = size / 2;
         CountBranch upper = new CountBranch(
                 Arrays.copyOfRange(children, middle, size),
                 Arrays.copyOfRange(lowests, middle, size),
                 Arrays.copyOfRange(totals, middle, size));
         size = middle;
+        childBytes -= upper.childBytes;
         resize(middle);
         return new Half(upper, upper.lowests[0], Arrays.stream(upper.totals).sum());
     }

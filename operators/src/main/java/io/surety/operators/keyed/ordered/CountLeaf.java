@@ -2,174 +2,141 @@ package io.surety.operators.keyed.ordered;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 
 /**
- * About a hundred ascending values, each as a varint of its distance from the one before. A count other than 1 follows as a
- * zero byte and a varint; no later distance starts with a zero byte.
+ * Some hundred ascending values: their gaps and their counts, bit-packed, so close values take a few bits each. Changes are
+ * appended after those, and the leaf is packed again only when their room is full. See journal/a-day-of-quantiles.md.
  */
 final class CountLeaf implements CountNode {
-    private static final int MAX_BYTES = 240;
-    private static final int GROWTH_BYTES = 16;
 
-    /** Two objects' headers, and its place in a branch. */
-    private static final int OVERHEAD_BYTES = 60;
+    private static final int MAX_VALUES = 768;
+    private static final int MAX_BYTES = 1_024;
+    private static final int PACKED_BYTES_PER_SPARE_BYTE = 4;
 
-    private byte[] bytes = new byte[GROWTH_BYTES];
+    /** Two objects' headers, its fields, and its place in a branch. */
+    private static final int OVERHEAD_BYTES = 72;
+
+    private static final byte[] NO_BYTES = {};
+
+    /** Working memory, shared by all leaves. */
+    static final class Scratch {
+        private final ByteWriter bytes = new ByteWriter();
+        private final Entries changes = new Entries();
+        private final Entries packed = new Entries();
+        private final Entries merged = new Entries();
+    }
+
+    private byte[] bytes = NO_BYTES;
+    private long first;
+    private int packedValues;
+    private int packedLength;
     private int length;
 
     @Override
-    public void merge(Entries changes, int from, int to, ByteWriter scratch) {
-        ByteReader in = new ByteReader(bytes, 0, length);
-        scratch.resize(0);
-        int next = from;
-        long value = 0;
-        long written = 0;
-        while (in.remaining() > 0 && (next < to || written != value)) {
-            if (written == value) {
-                value = copyBelow(changes.values[next], value, in, scratch);
-                written = value;
-                if (in.remaining() == 0) {
-                    break;
-                }
-            }
-            value += in.getVarint();
-            long count = readCount(in);
-            for (; next < to && changes.values[next] < value; next++) {
-                written = append(scratch, written, changes.values[next], changes.counts[next]);
-            }
-            if (next < to && changes.values[next] == value) {
-                count += changes.counts[next++];
-            }
-            written = append(scratch, written, value, count);
+    public void merge(Entries changes, int from, int to, Scratch scratch) {
+        ByteWriter out = scratch.bytes;
+        out.resize(0);
+        int room = bytes.length - length;
+        for (int i = from; i < to && out.size() <= room; i++) {
+            out.putSigned(changes.values[i] - first).putSigned(changes.counts[i]);
         }
-        // The distances from here on are unchanged.
-        scratch.putRaw(bytes, positionOf(in), in.remaining());
-        for (; next < to; next++) {
-            written = append(scratch, written, changes.values[next], changes.counts[next]);
+        if (out.size() <= room) {
+            System.arraycopy(out.reserve(0), 0, bytes, length, out.size());
+            length += out.size();
+            return;
         }
-        replace(0, length, scratch);
-    }
 
-    /** Copies the values after {@code previous} and below a bound as they are, and returns the last. Most take this way. */
-    private long copyBelow(long bound, long previous, ByteReader in, ByteWriter out) {
-        byte[] source = bytes;
-        int start = positionOf(in);
-        int end = start;
-        long last = previous;
-        while (end < length) {
-            int at = end;
-            long distance = source[at] & 0x7F;
-            for (int shift = 7; source[at++] < 0; shift += 7) {
-                distance |= (source[at] & 0x7FL) << shift;
-            }
-            if (last + distance >= bound) {
-                break;
-            }
-            last += distance;
-            if (at < length && source[at] == 0) {
-                do {
-                    at++;
-                } while (source[at] < 0);
-                at++;
-            }
-            end = at;
-        }
-        out.putRaw(source, in.skip(end - start), end - start);
-        return last;
+        scratch.changes.size = 0;
+        scratch.changes.addAll(changes, from, to);
+        scratch.merged.size = 0;
+        read(scratch.merged, scratch);
+        pack(scratch.merged, 0, scratch.merged.size, out);
     }
 
     @Override
-    public long readLeafAt(long rank, Entries out) {
-        ByteReader in = new ByteReader(bytes, 0, length);
-        long value = 0;
-        while (in.remaining() > 0) {
-            value += in.getVarint();
-            out.add(value, readCount(in));
-        }
+    public long readLeafAt(long rank, Entries out, Scratch scratch) {
+        scratch.changes.size = 0;
+        read(out, scratch);
         return 0;
     }
 
     @Override
     public boolean isOverfull() {
-        return length > MAX_BYTES;
+        return length == packedLength && (packedValues > MAX_VALUES || packedLength > MAX_BYTES);
     }
 
     @Override
-    public long roughBytes() {
+    public long heapBytes() {
         return (long) OVERHEAD_BYTES + bytes.length;
     }
 
     @Override
-    public Half split(ByteWriter scratch) {
-        ByteReader in = new ByteReader(bytes, 0, length);
-        long value = 0;
-        while (positionOf(in) < length / 2) {
-            value += in.getVarint();
-            readCount(in);
-        }
-        int middle = positionOf(in);
-        long lowest = value + in.getVarint();
-        long total = readCount(in);
-        scratch.resize(0);
-        write(scratch, lowest, total);
-        scratch.putRaw(bytes, positionOf(in), in.remaining());
-        while (in.remaining() > 0) {
-            in.getVarint();
-            total += readCount(in);
-        }
+    public Half split(Scratch scratch) {
+        Entries all = scratch.packed;
+        unpack(all);
+        int middle = all.size / 2;
         CountLeaf upper = new CountLeaf();
-        upper.replace(0, 0, scratch);
-        scratch.resize(0);
-        replace(middle, length, scratch);
-        return new Half(upper, lowest, total);
+        Half half = new Half(upper, all.values[middle], all.total(middle, all.size));
+        upper.pack(all, middle, all.size, scratch.bytes);
+        pack(all, 0, middle, scratch.bytes);
+        return half;
     }
 
-    private int positionOf(ByteReader in) {
-        return length - in.remaining();
-    }
-
-    private long readCount(ByteReader in) {
-        if (in.remaining() == 0 || bytes[positionOf(in)] != 0) {
-            return 1;
+    /** Appends what the packed values come to with the appended changes, and with those that the scratch has in order. */
+    private void read(Entries out, Scratch scratch) {
+        Entries changes = scratch.changes;
+        if (length > packedLength) {
+            for (ByteReader in = new ByteReader(bytes, packedLength, length - packedLength); in.remaining() > 0; ) {
+                changes.add(first + in.getSigned(), in.getSigned());
+            }
+            changes.sortAndNet();
         }
-        in.skip(1);
-        return in.getVarint();
+        unpack(scratch.packed);
+        out.addSum(scratch.packed, changes);
     }
 
-    /** Writes a value unless none of it is left, and returns the last value written. */
-    private static long append(ByteWriter out, long previous, long value, long count) {
-        if (count < 0) {
-            throw new IllegalStateException("the value " + value + " expired more often than it entered");
-        }
-        if (count == 0) {
-            return previous;
-        }
-        write(out, value - previous, count);
-        return value;
-    }
-
-    private static void write(ByteWriter out, long distance, long count) {
-        out.putVarint(distance);
-        if (count != 1) {
-            out.putByte(0).putVarint(count);
+    private void unpack(Entries into) {
+        into.resize(packedValues);
+        long[] values = into.values;
+        long[] counts = into.counts;
+        ByteReader in = new ByteReader(bytes, 0, packedLength);
+        PackedLongs.read(in, values, 0, packedValues);
+        PackedLongs.read(in, counts, 0, packedValues);
+        long value = first - 1;
+        for (int i = 0; i < packedValues; i++) {
+            value += values[i] + 1;
+            values[i] = value;
+            counts[i]++;
         }
     }
 
-    private void replace(int from, int to, ByteWriter with) {
-        int newLength = length - (to - from) + with.size();
-        if (newLength > bytes.length) {
-            bytes = Arrays.copyOf(bytes, capacityFor(newLength));
+    /** Spoils those entries. Gaps and counts are packed less 1, so that a page of ones takes no bits. */
+    private void pack(Entries entries, int from, int to, ByteWriter out) {
+        long[] values = entries.values;
+        long[] counts = entries.counts;
+        first = from < to ? values[from] : 0;
+        long previous = first - 1;
+        for (int i = from; i < to; i++) {
+            long value = values[i];
+            values[i] = value - previous - 1;
+            previous = value;
+            counts[i]--;
         }
-        System.arraycopy(bytes, to, bytes, from + with.size(), length - to);
-        System.arraycopy(with.reserve(0), 0, bytes, from, with.size());
-        length = newLength;
-        if (length < bytes.length - 2 * GROWTH_BYTES) {
-            bytes = Arrays.copyOf(bytes, capacityFor(length));
-        }
-    }
+        out.resize(0);
+        PackedLongs.writePlain(out, values, from, to - from);
+        PackedLongs.writePlain(out, counts, from, to - from);
 
-    private static int capacityFor(int length) {
-        return (length / GROWTH_BYTES + 1) * GROWTH_BYTES;
+        packedValues = to - from;
+        packedLength = out.size();
+        length = packedLength;
+        int spare = length / PACKED_BYTES_PER_SPARE_BYTE;
+        // Leaves live long, so their arrays are dear garbage.
+        if (Math.abs(bytes.length - length - spare) > spare / 3) {
+            bytes = Arrays.copyOf(out.reserve(0), length + spare);
+        } else {
+            System.arraycopy(out.reserve(0), 0, bytes, 0, length);
+        }
     }
 }

@@ -1,23 +1,20 @@
 package io.surety.operators.keyed.ordered;
 
-import io.surety.protocol.bytes.ByteWriter;
-
 /** A node of a B-tree of (value, count) pairs that can be searched by rank. Nodes go when empty, and never merge. */
 sealed interface CountNode permits CountBranch, CountLeaf {
     /** A node's upper half, whose values are all at least {@code lowest}. */
     record Half(CountNode node, long lowest, long total) {}
 
     /** Applies the changes in [from, to), whose values ascend. */
-    void merge(Entries changes, int from, int to, ByteWriter scratch);
+    void merge(Entries changes, int from, int to, CountLeaf.Scratch scratch);
 
     /** Appends the whole leaf that holds a rank, from 1, and returns the number of readings before that leaf. */
-    long readLeafAt(long rank, Entries out);
+    long readLeafAt(long rank, Entries out, CountLeaf.Scratch scratch);
 
     boolean isOverfull();
 
-    /** Reckoned from one path to a leaf. */
-    long roughBytes();
+    long heapBytes();
 
     /** Gives up the upper half of the values. */
-    Half split(ByteWriter scratch);
+    Half split(CountLeaf.Scratch scratch);
 }

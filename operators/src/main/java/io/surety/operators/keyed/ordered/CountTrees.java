@@ -14,7 +14,7 @@ final class CountTrees {
     private static final int WORK_PER_MERGED_CHANGE = 40;
     private static final int WORK_PER_SEARCH = 200;
     /** A leaf splits only once for a batch, so this bounds its size. */
-    private static final int MAX_BATCH = 64;
+    private static final int MAX_BATCH = 256;
 
     private static final int MAX_CHANGE_BYTES = 20;
     private static final int FIRST_LOG_BYTES = 16;
@@ -27,7 +27,7 @@ final class CountTrees {
 
     static final int BYTES_PER_GROUP = Long.BYTES + 2 * HeapSize.REFERENCE;
 
-    private final ByteWriter scratch = new ByteWriter();
+    private final CountLeaf.Scratch scratch = new CountLeaf.Scratch();
     private final Entries entries = new Entries();
     private CountNode[] roots = new CountNode[0];
     private ByteWriter[] logs = new ByteWriter[0];
@@ -103,17 +103,17 @@ final class CountTrees {
     private long readTreeAround(int group, long rank, int margin, Entries out) {
         CountNode root = roots[group];
         out.size = 0;
-        long below = root.readLeafAt(rank, out);
+        long below = root.readLeafAt(rank, out, scratch);
         int index = out.indexOfRank(rank - below);
         long through = below + out.total(0, out.size);
         boolean needsNext = out.size - index <= margin && through < treeTotals[group];
         if (index < margin && below > 0) {
             out.size = 0;
-            below = root.readLeafAt(below, out);
-            root.readLeafAt(rank, out);
+            below = root.readLeafAt(below, out, scratch);
+            root.readLeafAt(rank, out, scratch);
         }
         if (needsNext) {
-            root.readLeafAt(through + 1, out);
+            root.readLeafAt(through + 1, out, scratch);
         }
         int middle = out.indexOfRank(rank - below);
         return below + out.keep(Math.max(0, middle - margin), Math.min(out.size, middle + margin + 1));
@@ -122,7 +122,7 @@ final class CountTrees {
     private void reset(int group) {
         CountNode empty = new CountLeaf();
         if (roots[group] != null) {
-            treeBytes -= roots[group].roughBytes() - empty.roughBytes();
+            treeBytes -= roots[group].heapBytes() - empty.heapBytes();
             logBytes -= logs[group].reserve(0).length - FIRST_LOG_BYTES;
         }
         roots[group] = empty;
@@ -143,7 +143,7 @@ final class CountTrees {
         slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
         entries.sortAndNet();
         CountNode root = roots[group];
-        treeBytes -= root.roughBytes();
+        treeBytes -= root.heapBytes();
         for (int from = 0; from < entries.size; from += MAX_BATCH) {
             int to = Math.min(entries.size, from + MAX_BATCH);
             root.merge(entries, from, to, scratch);
@@ -157,6 +157,6 @@ final class CountTrees {
             root = branch.firstChild();
         }
         roots[group] = root;
-        treeBytes += root.roughBytes();
+        treeBytes += root.heapBytes();
     }
 }

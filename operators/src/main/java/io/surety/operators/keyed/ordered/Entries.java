@@ -18,6 +18,41 @@ final class Entries {
         counts[size++] = count;
     }
 
+    /** Entries that it gains mean nothing until they are set. */
+    void resize(int newSize) {
+        values = LongArrays.grow(values, newSize);
+        counts = LongArrays.grow(counts, newSize);
+        size = newSize;
+    }
+
+    void addAll(Entries other, int from, int to) {
+        int at = size;
+        resize(at + to - from);
+        System.arraycopy(other.values, from, values, at, to - from);
+        System.arraycopy(other.counts, from, counts, at, to - from);
+    }
+
+    /** Appends what is left of some counts after some changes. Both ascend. */
+    void addSum(Entries held, Entries changes) {
+        int next = 0;
+        for (int i = 0; i < changes.size; i++) {
+            long value = changes.values[i];
+            int from = next;
+            while (next < held.size && held.values[next] < value) {
+                next++;
+            }
+            addAll(held, from, next);
+            long count = changes.counts[i] + (next < held.size && held.values[next] == value ? held.counts[next++] : 0);
+            if (count < 0) {
+                throw new IllegalStateException("the value " + value + " expired more often than it entered");
+            }
+            if (count > 0) {
+                add(value, count);
+            }
+        }
+        addAll(held, next, held.size);
+    }
+
     /** Leaves each value once, in order, unless its changes cancel. */
     void sortAndNet() {
         sort();
