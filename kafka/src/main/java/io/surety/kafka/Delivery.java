@@ -78,8 +78,8 @@ final class Delivery {
             ends.put(partitionOf(record), record.originalKafkaOffset() + 1);
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
-            } else if (record.value() != null) {
-                // A tombstone is no reading.
+            } else if (record.value() != null || schema.ofTable()) {
+                // A tombstone means nothing to a stream.
                 read(index, form, messages);
             }
         }
@@ -235,7 +235,10 @@ final class Delivery {
     private void read(int index, RecordText.Form form, Messages messages) {
         try {
             Defaults defaults = new Defaults(records.get(index), form.nullsAreKept());
-            RecordText text = RecordText.of(records.get(index).value(), form.format(), defaults);
+            Object value = records.get(index).value();
+            RecordText text = value == null
+                    ? Tombstone.rowOf(records.get(index), readings.schema())
+                    : RecordText.of(value, form.format(), defaults);
             bytes += text.bytes().length;
             if (readings.schema().ofTable() && defaults.inDoubt()) {
                 refuse(index, "invalid: a value may or may not be null" + defaults.remark());
@@ -253,8 +256,7 @@ final class Delivery {
                 rowOf = Arrays.copyOf(rowOf, 2 * size);
             }
             for (int reading = 0; reading < chunk.readings().size(); reading++) {
-                String garbled =
-                        records.get(index).value() instanceof byte[] ? null : garbledColumn(chunk.readings(), reading);
+                String garbled = value instanceof byte[] ? null : garbledColumn(chunk.readings(), reading);
                 if (garbled != null) {
                     refuse(
                             index,

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -587,6 +589,54 @@ class BacklogTest {
         assertThat(committed()).isZero();
         assertThat(refused).containsOnlyKeys(0L);
         assertThat(refused.get(0L)).startsWith("invalid (row 1): column site").contains("ByteArrayConverter");
+    }
+
+    @Test
+    void aTombstoneDeletesItsKeyFromATableOrGetsALetter() {
+        schema = new StreamSchema(
+                List.of(
+                        new Column("since", ColumnType.TIMESTAMP),
+                        new Column("home", ColumnType.BIGINT),
+                        new Column("feeder", ColumnType.VARCHAR),
+                        new Column("change", ColumnType.BIGINT)),
+                0,
+                List.of(1),
+                3,
+                1_000_000_000,
+                null,
+                5000,
+                10_000,
+                600_000,
+                StreamSchema.Kind.TABLE);
+        Struct struct = new Struct(SchemaBuilder.struct()
+                        .field("home", Schema.INT64_SCHEMA)
+                        .build())
+                .put("home", 17L);
+        List<SinkRecord> records = new ArrayList<>();
+        for (Object key : Arrays.asList(
+                "17",
+                "\"17\"".getBytes(UTF_8),
+                17L,
+                struct,
+                "{\"home\":17,\"feeder\":\"a\"}",
+                null,
+                "{\"id\":17}",
+                "seventeen",
+                new byte[] {0, 17})) {
+            records.add(new SinkRecord("readings", 0, null, key, null, null, read++, 1500L, TimestampType.CREATE_TIME));
+        }
+
+        backlog.add(new Delivery(records, schema, new RecordText.Form(TextReader.Format.CSV, false), offsets, sender));
+
+        ReadingBatch batch = batches.getLast();
+        assertThat(batch.size()).isEqualTo(5);
+        for (int row = 0; row < batch.size(); row++) {
+            assertThat(List.of(batch.longs(0)[row], batch.longs(1)[row])).containsExactly(1500L, 17L);
+            assertThat(batch.deletesKey(row)).isTrue();
+        }
+        sends.getLast().complete(Verdicts.allSaved(5));
+        assertThat(committed()).isZero();
+        assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L);
     }
 
     @Test
