@@ -25,19 +25,13 @@ public final class Examples {
 
     /** One task with the stream that it reads. */
     public record Example(String task, ExampleStream stream, JsonNode taskFields, JsonNode streamFields) {
-        /** A manifest of the two alone, under a manual clock, with all minutes and hours scaled as the hour is. */
+        /** A manifest of the two alone, under a manual clock, with its windows {@link Examples#scaled}. */
         String manifest(int hourSeconds, int aheadSeconds) {
             ObjectNode manifest = YAMLMapper.shared().createObjectNode();
             ObjectNode streamCopy = (ObjectNode) streamFields.deepCopy();
             manifest.putObject("streams")
                     .set(stream.toString(), streamCopy.put("clock", "manual").put("ahead", aheadSeconds + "s"));
-            String sql = LONG_INTERVAL
-                    .matcher(taskFields.path("sql").asString())
-                    .replaceAll(interval -> {
-                        long minutes = Long.parseLong(interval.group(1))
-                                * (interval.group(2).equals("HOUR") ? 60 : 1);
-                        return "'" + Math.ceilDiv(minutes * hourSeconds, 60) + "' SECOND(9)";
-                    });
+            String sql = scaled(taskFields.path("sql").asString(), hourSeconds);
             manifest.putObject("tasks").set(task, ((ObjectNode) taskFields.deepCopy()).put("sql", sql));
             return manifest.toString();
         }
@@ -70,7 +64,16 @@ public final class Examples {
                         + String.join(", ", all().stream().map(Example::task).toList())));
     }
 
-    static String text(String file) {
+    /** With all minutes and hours scaled as the hour is. */
+    public static String scaled(String sql, int hourSeconds) {
+        return LONG_INTERVAL.matcher(sql).replaceAll(interval -> {
+            long minutes =
+                    Long.parseLong(interval.group(1)) * (interval.group(2).equals("HOUR") ? 60 : 1);
+            return "'" + Math.ceilDiv(minutes * hourSeconds, 60) + "' SECOND(9)";
+        });
+    }
+
+    public static String text(String file) {
         try (InputStream text = Examples.class.getResourceAsStream(file)) {
             return new String(Objects.requireNonNull(text, file).readAllBytes(), UTF_8);
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.surety.cli;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.surety.api.Redundancy;
+import io.surety.bench.Examples;
 import io.surety.bench.Voltline;
 import io.surety.bench.cluster.Directories;
 import io.surety.cli.local.Layout;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
 final class TrainCommand implements Callable<Integer> {
     /** The window is short, so that the run also expires slides. */
     private static final Voltline JOB = new Voltline(100_000, 8, 2, 10, false);
+
+    private static final int GRID_HOUR_SECONDS = 240;
 
     @Option(names = "--port", paramLabel = "P", description = "Ports run from P to P+30. Default: ${DEFAULT-VALUE}.")
     int port = NodePorts.DEFAULT + 500;
@@ -63,12 +66,15 @@ final class TrainCommand implements Callable<Integer> {
     /** The first node, which records, also takes the manifest and the subscribers. */
     private void work(List<String> urls) throws IOException, InterruptedException {
         List<String> first = urls.subList(0, 1);
-        new ClusterApi(first, Credentials.NONE).apply(JOB.manifest("wall"), false);
+        ClusterApi api = new ClusterApi(first, Credentials.NONE);
+        api.apply(JOB.manifest("wall"), false);
+        api.apply(Examples.scaled(Examples.text("grid.yaml"), GRID_HOUR_SECONDS), false);
         for (var task : JOB.tasks()) {
             Thread.ofPlatform().daemon().start(() -> follow(first, task.name()));
         }
         String url = "--url=" + urls.getFirst();
-        if (Main.commandLine().execute("generate", "--plugs=" + JOB.plugs(), "--seconds=" + seconds, url) != 0) {
+        if (Main.commandLine().execute("generate", "--grid", "--plugs=" + JOB.plugs(), "--seconds=" + seconds, url)
+                != 0) {
             throw new IOException("the training run failed");
         }
     }
