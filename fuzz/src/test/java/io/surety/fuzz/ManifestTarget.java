@@ -3,6 +3,7 @@ package io.surety.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.Redundancy;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
@@ -49,7 +50,7 @@ final class ManifestTarget {
 
     private static void compile(String text) {
         Manifest declared = ManifestCompiler.compile(text, STREAMS);
-        declared.tasks().forEach(task -> Explanation.of(task, declared, STREAMS));
+        declared.tasks().forEach(task -> Explanation.of(task, declared, STREAMS, Redundancy.ONE));
         try {
             assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(declared), Manifest.class))
                     .isEqualTo(declared);

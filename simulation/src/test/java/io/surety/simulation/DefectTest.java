@@ -46,7 +46,7 @@ class DefectTest {
             the counting of      | /globals/0/measure/value                    | index | 9  | SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end
             the search of        | /globals/0                                  | quantile | 2 | SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end
             the root of t        | /globals/0/measure                          | value |    | SELECT AVG(load) AS m FROM HOP GROUP BY window_end
-            the merged rows of t | /gather/rows/stages/0/aggregates/0 | column | 99 | SELECT plug, MIN(load) AS m FROM HOP GROUP BY window_end, plug
+            the merged rows of t | /gather/rows/stages/0/aggregates/0 | column | 99 | SELECT plug, MIN(load) AS m, COUNT(DISTINCT home) AS n FROM HOP GROUP BY window_end, plug
             the results of t     | /gather/rows/stages/0/columns/0             | index | 9  | SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end
             """)
     void anExceptionInATasksWorkFailsThatTaskAlone(String work, String at, String field, Integer value, String sql) {

@@ -270,6 +270,32 @@ class DerivedStreamTest {
                         && decision.cause().startsWith("task stuck is far behind"));
     }
 
+    /** The distinct count keeps the plain task merged. */
+    @Test
+    void shuffledPartialAggregatesEqualMergedOnesThroughAKillAndASplit() {
+        String sql =
+                "SELECT plug, AVG(load) AS a, MAX(load) AS m, COUNT(*) AS n FROM HOP WHERE home > 9 GROUP BY window_end, plug";
+        String plain = Homes.task("plain", sql + " HAVING COUNT(DISTINCT home) > 0", "");
+        homes.apply(", partitions: 2", plain, Homes.task("shuffled", sql, ""));
+        homes.keepSending();
+        long first = homes.now() + 1;
+        homes.run(5);
+        homes.cluster.machine(1).kill();
+        homes.run(3);
+        homes.cluster.restart(1);
+        homes.cluster.awaitServing();
+        homes.apply(", partitions: 3", plain, Homes.task("shuffled", sql, ""));
+        homes.run(30);
+
+        assertThat(homes.simulation.await(homes.cluster.gateway(0).manifest()).tasks())
+                .map(task -> task.plan().gathersAcrossPartitions())
+                .containsExactly(true, false);
+        assertThat(homes.stream().partitions())
+                .filteredOn(partition -> partition.state().equals("current"))
+                .hasSize(3);
+        assertThat(agreed(first)).noneMatch(DerivedStreamTest::isDelayed);
+    }
+
     /** The tables are empty, so the joins change nothing. */
     @Test
     void aVertexReadsItsNeighbourThroughALostDiskAndASplit() {

@@ -27,6 +27,7 @@ class FailingQueryTest {
             false | SELECT SUM(1000 / load) AS s FROM HOP GROUP BY window_end
             false | SELECT 1000 / MIN(load) AS s FROM HOP GROUP BY window_end
             false | SELECT plug, 1000 / MIN(load) AS s FROM HOP GROUP BY window_end, plug
+            false | SELECT plug, 1000 / MIN(load) AS s, COUNT(DISTINCT home) AS n FROM HOP GROUP BY window_end, plug
             false | SELECT home, 1000 / SUM(load) AS s FROM HOP GROUP BY window_end, home ORDER BY SUM(load) LIMIT 3
             false | SELECT 1000 / MIN(s) AS s FROM (SELECT window_end, home, SUM(load) AS s FROM HOP GROUP BY window_end, home) GROUP BY window_end
             """)
@@ -54,6 +55,7 @@ class FailingQueryTest {
     @CsvSource(delimiter = '|', textBlock = """
             true  | SELECT home, 1000 / SUM(load) AS s FROM HOP GROUP BY window_end, home
             false | SELECT plug, 1000 / MIN(load) AS s FROM HOP GROUP BY window_end, plug
+            false | SELECT plug, 1000 / MIN(load) AS s, COUNT(DISTINCT home) AS n FROM HOP GROUP BY window_end, plug
             """)
     void failsOnlyItsOwnSlidesInABackfill(boolean byHome, String sql) {
         homes.apply(", clock: manual, ahead: 1h", Homes.task("t", sql, ""));
@@ -81,7 +83,8 @@ class FailingQueryTest {
     @Test
     void staysFailingWhenTheControllerIsLost() {
         homes.windowSeconds = 30;
-        long first = startAndSendZero("SELECT plug, 1000 / MIN(load) AS s FROM HOP GROUP BY window_end, plug");
+        long first = startAndSendZero(
+                "SELECT plug, 1000 / MIN(load) AS s, COUNT(DISTINCT home) AS n FROM HOP GROUP BY window_end, plug");
         homes.run(7);
         int controller = homes.cluster.indexOf(homes.cluster.status(0).controller());
         homes.cluster.machine(controller).kill();

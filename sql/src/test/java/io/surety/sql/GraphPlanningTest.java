@@ -27,14 +27,16 @@ class GraphPlanningTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            SELECT feeder, SUM(load) AS s FROM $R AS r JOIN homes $AT r.ts AS h ON r.home = h.home GROUP BY window_end, feeder | TableJoin LOCAL BY_KEY (ts feeder load)
-            SELECT home, fuse, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT r.ts USING (home) GROUP BY window_end, home, fuse | TableJoin LOCAL BY_KEY (ts home fuse has fuse)
+            SELECT feeder, SUM(load) AS s FROM $R AS r JOIN homes $AT r.ts AS h ON r.home = h.home GROUP BY window_end, feeder | TableJoin LOCAL BY_KEY (ts feeder load), Combine LOCAL (ts feeder count 0 sum 1)
+            SELECT home, fuse, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT r.ts USING (home) GROUP BY window_end, home, fuse | TableJoin LOCAL BY_KEY (ts home fuse has fuse), Combine LOCAL (ts home fuse has fuse count 0)
             SELECT MEDIAN(load) AS m FROM $R AS r, homes $AT r.ts AS h WHERE r.plug = h.home AND feeder = 'a' GROUP BY window_end | TableJoin LOCAL BROADCAST (ts home feeder plug load)
-            SELECT region, COUNT(*) AS n FROM $R AS r JOIN homes $AT ts AS h USING (home) JOIN feeders $AT ts AS f USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder), TableJoin LOCAL BROADCAST (ts region)
+            SELECT region, COUNT(*) AS n FROM $R AS r JOIN homes $AT ts AS h USING (home) JOIN feeders $AT ts AS f USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder), TableJoin LOCAL BROADCAST (ts region), Combine LOCAL (ts region count 0)
             SELECT home, window_end FROM outliers_1h WHERE share > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT home FROM outliers_1h AS a LEFT JOIN outliers_1h AS b USING (window_end, home) WHERE home > 3 | TaskRows BY_KEY (window_time home), KeyJoin BY_KEY BY_KEY (window_time home)
             SELECT fuse FROM (SELECT window_end, home / 10 AS block FROM outliers_1h) AS o JOIN homes $AT o.window_end ON block = home | TaskRows BY_KEY (window_time home), TaskRows BY_KEY (window_time block_0 has block_0 home), TableJoin BY_KEY BY_KEY (window_time home fuse has fuse)
-            SELECT region, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT ts AS h ON r.home = h.home AND plug > 0 JOIN feeders $AT ts USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder plug present), TableJoin LOCAL BROADCAST (ts region feeder feeder plug present)
+            SELECT region, COUNT(*) AS n FROM $R AS r LEFT JOIN homes $AT ts AS h ON r.home = h.home AND plug > 0 JOIN feeders $AT ts USING (feeder) GROUP BY window_end, region | TableJoin LOCAL BY_KEY (ts home feeder plug present), TableJoin LOCAL BROADCAST (ts region feeder feeder plug present), Combine LOCAL (ts region count 1 count 0)
+            SELECT plug, SUM(load) AS s, MAX(load) FILTER (WHERE load < 9) AS m FROM $R GROUP BY window_end, plug | Combine LOCAL (ts plug count 0 sum 1 count 2 max 2)
+            SELECT plug, SUM(load) AS s, MEDIAN(load) AS m FROM $R GROUP BY window_end, plug | Rekey LOCAL (ts plug load)
             SELECT fleet_median FROM fleet_24h | TaskRows BY_KEY (window_time present fleet_median has fleet_median)
             SELECT home FROM HOP(TABLE outliers_1h, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE) GROUP BY window_end, home HAVING MIN(share) > 0.5 | TaskRows BY_KEY (window_time home share has share)
             SELECT o.home, feeder FROM outliers_1h AS o LEFT JOIN homes $AT o.window_end AS h ON o.home = h.home | TaskRows BY_KEY (window_time home), TableJoin BY_KEY BY_KEY (window_time home feeder)
@@ -62,6 +64,13 @@ class GraphPlanningTest {
             SELECT home FROM outliers_1h AS a JOIN outliers_1h AS b USING (home) | {ceiling: 9s} | a join must be on window_end
             SELECT COUNT(*) FROM $R AS r JOIN outliers_1h USING (window_end, home) GROUP BY window_end | {ceiling: 9s} | aggregate them first
             SELECT COUNT(*) FROM TUMBLE(TABLE fleet_24h, DESCRIPTOR(window_end), INTERVAL '5' SECOND) GROUP BY window_end | {ceiling: 9s} | DESCRIPTOR(window_time)
+            SELECT feeder FROM outliers_1h AS o JOIN homes AS h $AT o.window_end USING (home) | {ceiling: 9s} | comes before its alias
+            SELECT feeder FROM readings AS r JOIN homes $AT r.ts USING (home) GROUP BY window_end, feeder | {ceiling: 9s} | comes from HOP, TUMBLE or a task
+            SELECT window_start FROM outliers_1h | {ceiling: 9s} | only window_end and window_time
+            SELECT fuse FROM outliers_1h JOIN homes $AT window_end USING (home) WHERE feeder = \\"a\\" | {ceiling: 9s} | in single quotes
+            SELECT home FROM outliers_1h AS o JOIN homes $AT window_end AS h ON o.home = h.home | {ceiling: 9s} | or join USING it
+            SELECT COUNT(*) FROM TUMBLE(TABLE fleet_24h, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_end | {ceiling: 9s} | or a task's window_time
+            SELECT home FROM outlier_1h | {ceiling: 9s} | tasks are: feeders, homes, readings, outliers_1h
             SELECT * FROM t | {ceiling: 9s} | in a cycle: t reads t
             SELECT home FROM outliers_24h | {ceiling: 9s} | tasks.t.contract.fallback: needs {inherit: true}
             SELECT home FROM outliers_1h | {ceiling: 5500ms} | shorter than the ceiling of task outliers_1h (6s)

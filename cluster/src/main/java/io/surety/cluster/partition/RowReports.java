@@ -11,7 +11,9 @@ import io.surety.operators.rows.RowChanges;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.Tiles;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Tells the root what a partition's rows of one task come to, from the first bytes of their items. */
@@ -94,15 +96,26 @@ final class RowReports {
         }
         if (countedResult != windowEnd) {
             BlockSource blocks = partition.blocks();
+            Integer weight = task.plan().weightColumn();
             long readings = 0;
             for (long next = blocks.nextBlock(task.resultThrough(windowEnd - 1));
                     next <= windowEnd;
                     next = blocks.nextBlock(next)) {
-                readings += blocks.sizeOf(next);
+                readings += weight == null
+                        ? blocks.sizeOf(next)
+                        : sumOf(weight, blocks.read(next).tiles());
             }
             countedResult = windowEnd;
             countedReadings = readings;
         }
         return countedReadings;
+    }
+
+    private static long sumOf(int column, Tiles tile) {
+        long sum = 0;
+        while (tile.next()) {
+            sum += Arrays.stream(tile.values(column), 0, tile.size()).sum();
+        }
+        return sum;
     }
 }

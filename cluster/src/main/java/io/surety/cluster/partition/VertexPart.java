@@ -14,14 +14,11 @@ import io.surety.operators.graph.OperatorTypes;
 import io.surety.operators.graph.Parcel;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
-import io.surety.protocol.ReadingBatch;
 import io.surety.query.graph.Edge;
 import io.surety.query.graph.History;
 import io.surety.query.graph.Source;
 import io.surety.query.graph.Vertex;
 import io.surety.storage.Span;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +30,6 @@ final class VertexPart {
     private final Vertex vertex;
     private final Loop loop;
     private final FeedPart part;
-
-    /** The slide that was last shared out. Readers that keep up all ask for it at once, so it is decoded once. */
-    private Map.@Nullable Entry<Long, List<ReadingBatch>> decoded;
 
     VertexPart(
             NodeServices services,
@@ -82,14 +76,6 @@ final class VertexPart {
         return part.feed()
                 .whenPast(
                         after,
-                        held -> Parcel.within(keys, part.feed().log().read(after, held, READ_BYTES), this::decode));
-    }
-
-    private List<ReadingBatch> decode(Span.Item item) {
-        if (decoded == null || decoded.getKey() != item.slide()) {
-            decoded = Map.entry(item.slide(), Parcel.decode(vertex.output(), item.value()));
-            loop.execute(() -> decoded = null);
-        }
-        return decoded.getValue();
+                        held -> Parcel.within(keys, part.feed().log().read(after, held, READ_BYTES), vertex.output()));
     }
 }

@@ -71,10 +71,7 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                     : Async.map(
                             services.links().platform().subscriberLoop(part),
                             services.feeds().reader().orInPieces(feed, share),
-                            whole -> Parcel.within(
-                                    keys,
-                                    whole,
-                                    item -> Parcel.decode(vertex.vertex().output(), item.value()))));
+                            whole -> Parcel.within(keys, whole, vertex.vertex().output())));
         });
     }
 

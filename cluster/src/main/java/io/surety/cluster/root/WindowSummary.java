@@ -41,6 +41,7 @@ record WindowSummary(
                             .value());
         }
         WindowSummary newest = summaries.apply(GlobalWindow.newestSlideOf(plan));
-        return globals.build(newest.count + newest.failures, 0);
+        return globals.build(
+                plan.weightColumn() == null ? newest.count + newest.failures : newest.sum.longValueExact(), 0);
     }
 }

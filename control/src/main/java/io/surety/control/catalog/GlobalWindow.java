@@ -1,5 +1,7 @@
 package io.surety.control.catalog;
 
+import io.surety.protocol.ColumnType;
+import io.surety.query.plan.Expression;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.QueryPlan;
@@ -17,6 +19,11 @@ public record GlobalWindow(Measure measure, long seconds) {
 
     /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do. */
     public static GlobalWindow newestSlideOf(QueryPlan plan) {
+        Integer weight = plan.weightColumn();
+        if (weight != null) {
+            return new GlobalWindow(
+                    new Measure(new Expression.Input(weight, ColumnType.BIGINT), null), plan.slideSeconds());
+        }
         Measure measure = plan.globals().stream()
                 .map(GlobalAggregate::measure)
                 .filter(candidate -> candidate.filter() == null)

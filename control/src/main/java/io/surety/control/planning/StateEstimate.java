@@ -1,5 +1,6 @@
 package io.surety.control.planning;
 
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.ingest.Room;
 import io.surety.operators.keyed.GroupEstimate;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 
 /**
- * Roughly what one of a task's three replicas holds. Much depends on how often values repeat, which no manifest says. So
+ * Roughly what one of a task's replicas holds. Much depends on how often values repeat, which no manifest says. So
  * it gives both ends: sizes measured on the plug trace, and those for values that never repeat.
  */
 public final class StateEstimate {
@@ -29,6 +30,10 @@ public final class StateEstimate {
     private static final double TREE_BYTES = 8e6;
     private static final double TREE_BYTES_PER_DISTINCT_VALUE = 30;
     private static final double SELECTED_BYTES_PER_READING = 1;
+
+    /** A group holds each value once, with its count. This is a day of 200 plugs: see journal/a-day-of-quantiles.md. */
+    private static final double SELECTED_BYTES_PER_LARGE_GROUP = 630e3;
+
     private static final List<String> UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB");
 
     private final QueryPlan plan;
@@ -45,9 +50,14 @@ public final class StateEstimate {
     }
 
     /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
-    public static List<String> of(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+    public static List<String> of(
+            QueryPlan plan, StreamDefinition stream, Redundancy copies, LongFunction<String> formatMs) {
         StateEstimate estimate = new StateEstimate(plan, stream, formatMs);
-        estimate.lines.add("for each of three replicas, at "
+        estimate.lines.add("for each of " + copies.voters() + " replicas"
+                + (copies.computing() < copies.voters()
+                        ? " (only " + copies.computing() + " compute, and hold groups)"
+                        : "")
+                + ", at "
                 + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
                 + " readings a second:");
         estimate.addOpenReadings();
@@ -112,7 +122,8 @@ public final class StateEstimate {
         long distinct = groups.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
         lines.add(each
                 + (quantiles > 0
-                        ? ", and " + size(quantiles * SELECTED_BYTES_PER_READING * readings) + " for their values"
+                        ? ", and " + size(quantiles * SELECTED_BYTES_PER_READING * readings) + " for their values, or "
+                                + size(quantiles * SELECTED_BYTES_PER_LARGE_GROUP) + " for each group if that is less"
                         : "")
                 + (distinct > 0 ? ", and " + size((double) distinct) + " for each distinct value of each group" : ""));
         if (quantiles + distinct > 0) {

@@ -2,22 +2,24 @@ package io.surety.operators.graph;
 
 import io.surety.query.graph.Join;
 import io.surety.query.graph.OperatorSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Joins two results' rows. Both sides bring all their rows in every slide, so it keeps nothing. */
 final class KeyJoin extends SlideBySlide {
     private final Join join;
 
     KeyJoin(OperatorSpec.KeyJoin spec, Start start) {
-        super(start);
+        super(start, spec.join().output());
         join = spec.join();
     }
 
     @Override
-    public boolean advance(Inputs in, Output out) {
+    @Nullable
+    Slide next(Inputs in) {
         Delivery left = in.past(0, position());
         Delivery right = in.past(1, position());
         if (left == null || right == null) {
-            return false;
+            return null;
         }
         long slide = Math.min(firstSlideOf(left), firstSlideOf(right));
         RightRows rows = new RightRows(join);
@@ -26,7 +28,6 @@ final class KeyJoin extends SlideBySlide {
                 rows.put(batch, row, false);
             }
         });
-        emit(out, slide, readingsOf(left, slide, join.left().schema()).map(rows::match));
-        return true;
+        return nextOf(in, false, join.left().schema(), slide, rows::match);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 public final class OperatorTypes {
     private static final Map<Class<?>, OperatorType<OperatorSpec>> TYPES = Map.ofEntries(
             register(OperatorSpec.Rekey.class, Rekey::new),
+            register(OperatorSpec.Combine.class, Combine::new),
             register(OperatorSpec.TaskRows.class, TaskRows::new),
             register(OperatorSpec.TableJoin.class, TableJoin::new),
             register(OperatorSpec.KeyJoin.class, KeyJoin::new));

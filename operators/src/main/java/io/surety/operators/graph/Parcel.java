@@ -7,33 +7,43 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.Span;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One slide of a vertex's output: batches of readings. They have whole keys, so they mean the same at every partition. */
+/**
+ * One slide of a vertex's output: batches of readings. They have whole keys, so they mean the same at every partition.
+ * Each batch is labelled with the hashes that it spans, so most go to their reader without being decoded.
+ */
 public final class Parcel {
-    private static final int VERSION = 1;
+
+    private static final int VERSION = 2;
 
     /** So that a derived stream can log a large slide a few batches at a time. */
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
+    private record Batch(HashRange keys, byte[] rows) {
+
+        void write(ByteWriter out) {
+            out.putVarint(keys.from()).putVarint(keys.width()).putBytes(rows);
+        }
+    }
+
     private Parcel() {}
 
-    /** The batches may have any number of rows. */
+    /** Keeps the rows' order, so it costs more to share out than a {@link ParcelWriter}'s. The batches may have any number of rows. */
     public static byte[] encode(List<ReadingBatch> batches) {
-        ByteWriter out = new ByteWriter().putByte(VERSION);
-        batches.stream().filter(batch -> batch.size() > 0).forEach(batch -> write(out, batch));
+        ByteWriter out = begin();
+        batches.forEach(batch -> write(out, HashRange.ALL, batch));
         return out.toBytes();
     }
 
-    /** Of batches that are encoded already, and not empty. */
+    /** The same of batches that are encoded already, and not empty. */
     public static byte[] of(List<byte[]> batches) {
-        ByteWriter out = new ByteWriter().putByte(VERSION);
-        batches.forEach(out::putBytes);
+        ByteWriter out = begin();
+        batches.forEach(rows -> new Batch(HashRange.ALL, rows).write(out));
         return out.toBytes();
     }
 
@@ -45,26 +55,17 @@ public final class Parcel {
 
     /** Its batches, still encoded. None is empty. */
     public static List<byte[]> batchesOf(byte[] parcel) {
-        ByteReader in = new ByteReader(parcel);
-        int version = in.getByte();
-        if (version != VERSION) {
-            throw new MalformedBytesException("a parcel has the unknown version " + version);
-        }
-        List<byte[]> batches = new ArrayList<>();
-        while (in.remaining() > 0) {
-            batches.add(in.getBytes());
-        }
-        return batches;
+        return read(parcel).stream().map(Batch::rows).toList();
     }
 
     /** A span of parcels, with only the rows whose first key column hashes into a range. */
-    public static Span within(HashRange keys, Span slides, Function<Span.Item, List<ReadingBatch>> decode) {
+    public static Span within(HashRange keys, Span slides, StreamSchema schema) {
         if (keys.equals(HashRange.ALL)) {
             return slides;
         }
         List<Span.Item> items = new ArrayList<>();
         for (Span.Item item : slides.items()) {
-            byte[] share = within(keys, decode.apply(item));
+            byte[] share = within(keys, item.value(), schema);
             if (share != null) {
                 items.add(new Span.Item(item.slide(), share));
             }
@@ -72,37 +73,68 @@ public final class Parcel {
         return new Span(slides.after(), slides.through(), items);
     }
 
-    /** A parcel of the rows whose first key column hashes into a range, in order. Null if there are none. */
-    public static byte @Nullable [] within(HashRange keys, List<ReadingBatch> batches) {
-        List<ReadingBatch> kept = new ArrayList<>();
-        for (ReadingBatch batch : batches) {
-            int[] rows = new int[batch.size()];
-            int count = 0;
-            String[] texts = batch.strings(batch.schema().keyColumns().getFirst());
-            boolean wanted = false;
-            for (int row = 0; row < rows.length; row++) {
-                // A text is dear to hash, and a home's plugs come one after another.
-                if (row == 0 || texts.length == 0 || !texts[row].equals(texts[row - 1])) {
-                    wanted = keys.contains(batch.hashOf(row));
-                }
-                rows[count] = row;
-                count += wanted ? 1 : 0;
-            }
-            if (count > 0) {
-                kept.add(batch.select(Arrays.copyOf(rows, count)));
+    private static byte @Nullable [] within(HashRange keys, byte[] parcel, StreamSchema schema) {
+        ByteWriter out = begin();
+        for (Batch batch : read(parcel)) {
+            if (keys.contains(batch.keys)) {
+                batch.write(out);
+            } else if (keys.overlaps(batch.keys)) {
+                ReadingBatch rows = ReadingBatch.decode(schema, batch.rows);
+                write(out, keys, rows.select(rowsWithin(keys, rows)));
             }
         }
-        return kept.isEmpty() ? null : encode(kept);
+        return finish(out);
     }
 
-    private static void write(ByteWriter out, ReadingBatch batch) {
-        byte[] encoded = batch.size() > ReadingBatch.MAX_ROWS ? null : batch.encode();
-        if (encoded != null && (encoded.length <= MAX_BATCH_BYTES || batch.size() == 1)) {
-            out.putBytes(encoded);
-        } else {
-            int half = batch.size() / 2;
-            write(out, batch.select(IntStream.range(0, half).toArray()));
-            write(out, batch.select(IntStream.range(half, batch.size()).toArray()));
+    static ByteWriter begin() {
+        return new ByteWriter().putByte(VERSION);
+    }
+
+    /** Null if it has no rows. */
+    static byte @Nullable [] finish(ByteWriter out) {
+        return out.size() == 1 ? null : out.toBytes();
+    }
+
+    static void write(ByteWriter out, HashRange keys, ReadingBatch rows) {
+        if (rows.size() == 0) {
+            return;
         }
+        byte[] encoded = rows.size() > ReadingBatch.MAX_ROWS ? null : rows.encode();
+        if (encoded != null && (encoded.length <= MAX_BATCH_BYTES || rows.size() == 1)) {
+            new Batch(keys, encoded).write(out);
+        } else {
+            write(out, keys, slice(rows, 0, rows.size() / 2));
+            write(out, keys, slice(rows, rows.size() / 2, rows.size()));
+        }
+    }
+
+    private static List<Batch> read(byte[] parcel) {
+        ByteReader in = new ByteReader(parcel);
+        int version = in.getByte();
+        if (version != VERSION) {
+            throw new MalformedBytesException("a parcel has the unknown version " + version);
+        }
+        List<Batch> batches = new ArrayList<>();
+        while (in.remaining() > 0) {
+            long from = in.getVarint();
+            batches.add(new Batch(new HashRange(from, from + in.getVarint()), in.getBytes()));
+        }
+        return batches;
+    }
+
+    private static int[] rowsWithin(HashRange keys, ReadingBatch rows) {
+        IntArrayList starts = KeyOfRows.routing(rows.schema()).startsOfRuns(rows);
+        IntArrayList kept = new IntArrayList(rows.size());
+        for (int run = 1; run < starts.size(); run++) {
+            boolean wanted = keys.contains(rows.hashOf(starts.getInt(run - 1)));
+            for (int row = starts.getInt(run - 1); wanted && row < starts.getInt(run); row++) {
+                kept.add(row);
+            }
+        }
+        return kept.toIntArray();
+    }
+
+    private static ReadingBatch slice(ReadingBatch rows, int from, int to) {
+        return rows.select(IntStream.range(from, to).toArray());
     }
 }

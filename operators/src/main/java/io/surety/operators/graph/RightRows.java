@@ -5,7 +5,6 @@ import io.surety.query.graph.FlatRows;
 import io.surety.query.graph.Join;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** The right side of a {@link Join}, by key. It keeps a key's earlier rows until told, for readings that precede a change. */
@@ -16,6 +15,8 @@ final class RightRows {
     private static final int BLANK = 0;
 
     private final Join join;
+    private final KeyOfRows leftKey;
+    private final KeyOfRows rightKey;
     private final int[] textColumns;
     private final ReadingBatch slots;
     private final Object2IntOpenHashMap<Object> newest = new Object2IntOpenHashMap<>();
@@ -27,6 +28,8 @@ final class RightRows {
 
     RightRows(Join join) {
         this.join = join;
+        leftKey = new KeyOfRows(join.left().keys());
+        rightKey = new KeyOfRows(join.right().keys());
         textColumns = join.right().schema().textColumns();
         slots = new ReadingBatch(join.right().schema(), 0);
         newest.defaultReturnValue(NONE);
@@ -48,7 +51,7 @@ final class RightRows {
         }
         textBytes += textBytesOf(slot);
         deletes.set(slot, deletesKey);
-        earlier.set(slot, newest.put(keyOf(join.right(), rows, row), slot));
+        earlier.set(slot, newest.put(rightKey.of(rows, row), slot));
         if (deletesKey || earlier.getInt(slot) != NONE) {
             unsettled.add(slot);
         }
@@ -60,7 +63,7 @@ final class RightRows {
             if (earlier.getInt(slot) != NONE) {
                 release(earlier.set(slot, NONE));
             }
-            if (deletes.get(slot) && newest.remove(keyOf(join.right(), slots, slot), slot)) {
+            if (deletes.get(slot) && newest.remove(rightKey.of(slots, slot), slot)) {
                 release(slot);
             }
         }
@@ -71,14 +74,17 @@ final class RightRows {
     ReadingBatch match(ReadingBatch left) {
         int[] leftRows = new int[left.size()];
         int[] rightRows = new int[left.size()];
-        int[] keys = join.left().keys().stream().mapToInt(Integer::intValue).toArray();
+        IntArrayList starts = leftKey.startsOfRuns(left);
+        boolean neverNull = join.left().flags().isEmpty();
         long[] timesMs = left.longs(FlatRows.TIME);
         long[] sinceMs = slots.longs(FlatRows.TIME);
         int count = 0;
-        for (int row = 0, found = NONE; row < left.size(); row++) {
-            // A home's plugs come one after another.
-            found = repeatsKey(keys, left, row) ? found : newest.getInt(keyOf(join.left(), left, row));
-            int slot = hasKey(join.left(), left, row) ? found : NONE;
+        for (int row = 0, run = 0, found = NONE; row < left.size(); row++) {
+            if (row == starts.getInt(run)) {
+                found = newest.getInt(leftKey.of(left, row));
+                run++;
+            }
+            int slot = neverNull || hasKey(join.left(), left, row) ? found : NONE;
             while (slot != NONE && sinceMs[slot] > timesMs[row]) {
                 slot = earlier.getInt(slot);
             }
@@ -134,24 +140,5 @@ final class RightRows {
             }
         }
         return true;
-    }
-
-    private static boolean repeatsKey(int[] keys, ReadingBatch rows, int row) {
-        boolean repeats = row > 0;
-        for (int index = 0; repeats && index < keys.length; index++) {
-            String[] texts = rows.strings(keys[index]);
-            long[] numbers = rows.longs(keys[index]);
-            repeats = texts.length > 0 ? texts[row].equals(texts[row - 1]) : numbers[row] == numbers[row - 1];
-        }
-        return repeats;
-    }
-
-    private static Object keyOf(Join.Side side, ReadingBatch rows, int row) {
-        Object[] key = new Object[side.keys().size()];
-        for (int index = 0; index < key.length; index++) {
-            int column = side.keys().get(index);
-            key[index] = rows.strings(column).length > 0 ? rows.strings(column)[row] : rows.longs(column)[row];
-        }
-        return key.length == 1 ? key[0] : Arrays.asList(key);
     }
 }

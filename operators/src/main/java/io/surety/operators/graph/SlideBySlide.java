@@ -3,15 +3,62 @@ package io.surety.operators.graph;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.Span;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** An operator that makes each slide's readings from that slide's input, one slide a step. */
+/** An operator that makes each slide's readings from those that its first edge has in that slide, a batch at a time. */
 abstract class SlideBySlide implements Operator {
-    private long position;
 
-    SlideBySlide(Start start) {
+    private static final int ROWS_PER_TURN = 1 << 13;
+
+    /**
+     * The work of one slide. Those between it and the operator's position are empty.
+     *
+     * @param heapBytes of the input, unless its edge holds it
+     */
+    record Slide(long number, Iterator<ReadingBatch> input, long heapBytes, UnaryOperator<ReadingBatch> change) {}
+
+    private record Making(Slide slide, ParcelWriter parcel) {}
+
+    private final StreamSchema output;
+    private long position;
+    private @Nullable Making making;
+
+    SlideBySlide(Start start, StreamSchema output) {
+        this.output = output;
         position = start.position();
+    }
+
+    /** Null if the input has yet to come. */
+    abstract @Nullable Slide next(Inputs in);
+
+    @Override
+    public boolean advance(Inputs in, Output out) {
+        if (making == null) {
+            Slide next = next(in);
+            if (next == null) {
+                return false;
+            }
+            making = new Making(next, new ParcelWriter(output));
+        }
+        Slide slide = making.slide;
+        for (int rows = 0; rows < ROWS_PER_TURN && slide.input.hasNext(); ) {
+            ReadingBatch batch = slide.input.next();
+            making.parcel.add(slide.change.apply(batch));
+            rows += batch.size();
+        }
+        if (!slide.input.hasNext()) {
+            byte[] parcel = making.parcel.finish();
+            Span made = new Span(
+                    position, slide.number, parcel == null ? List.of() : List.of(new Span.Item(slide.number, parcel)));
+            making = null;
+            position = slide.number;
+            out.emit(made);
+        }
+        return true;
     }
 
     @Override
@@ -21,7 +68,32 @@ abstract class SlideBySlide implements Operator {
 
     @Override
     public long heapBytes() {
-        return 0;
+        return making == null ? 0 : making.slide.heapBytes + making.parcel.heapBytes();
+    }
+
+    /**
+     * The first edge's next slide, up to a limit.
+     *
+     * @param local whether that edge is the partition's own blocks
+     */
+    final @Nullable Slide nextOf(
+            Inputs in, boolean local, StreamSchema schema, long limit, UnaryOperator<ReadingBatch> change) {
+        if (!local) {
+            Delivery pulled = in.past(0, position);
+            if (pulled == null) {
+                return null;
+            }
+            long slide = Math.min(firstSlideOf(pulled), limit);
+            return new Slide(slide, readingsOf(pulled, slide, schema).iterator(), 0, change);
+        }
+        long last = Math.min(in.closedThrough(), limit);
+        if (last <= position) {
+            return null;
+        }
+        long slide = in.blocks().nextBlock(position);
+        List<ReadingBatch> readings = slide > last ? List.of() : BlockReadings.of(in.blocks(), slide, schema);
+        long bytes = readings.stream().mapToLong(ParcelWriter::bytesOf).sum();
+        return new Slide(Math.min(slide, last), readings.iterator(), bytes, change);
     }
 
     /** The first slide in which a delivery has anything, or else its last. */
@@ -32,22 +104,14 @@ abstract class SlideBySlide implements Operator {
     }
 
     /** A slide's batches, still encoded. None may come before it. */
-    static Stream<byte[]> batchesOf(Delivery delivery, long slide) {
+    static List<byte[]> batchesOf(Delivery delivery, long slide) {
         return delivery.pieces().stream()
                 .takeWhile(piece -> piece.slide() == slide)
-                .flatMap(piece -> Parcel.batchesOf(piece.value()).stream());
+                .flatMap(piece -> Parcel.batchesOf(piece.value()).stream())
+                .toList();
     }
 
     static Stream<ReadingBatch> readingsOf(Delivery delivery, long slide, StreamSchema schema) {
-        return batchesOf(delivery, slide).map(batch -> ReadingBatch.decode(schema, batch));
-    }
-
-    /** Gives a slide's readings, and none for the slides before it. */
-    final void emit(Output out, long slide, Stream<ReadingBatch> readings) {
-        List<ReadingBatch> batches = readings.filter(batch -> batch.size() > 0).toList();
-        Span made = new Span(
-                position, slide, batches.isEmpty() ? List.of() : List.of(new Span.Item(slide, Parcel.encode(batches))));
-        position = slide;
-        out.emit(made);
+        return batchesOf(delivery, slide).stream().map(batch -> ReadingBatch.decode(schema, batch));
     }
 }

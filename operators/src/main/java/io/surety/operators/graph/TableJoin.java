@@ -1,15 +1,14 @@
 package io.surety.operators.graph;
 
 import io.surety.protocol.ReadingBatch;
-import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.FlatRows;
 import io.surety.query.graph.OperatorSpec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins readings to a table as of their own times. Its copy of the table comes whole with the first slide after a start. */
 final class TableJoin extends SlideBySlide {
@@ -22,7 +21,7 @@ final class TableJoin extends SlideBySlide {
     private long takenThrough;
 
     TableJoin(OperatorSpec.TableJoin spec, Start start) {
-        super(start);
+        super(start, spec.join().output());
         this.spec = spec;
         table = new RightRows(spec.join());
         takenThrough = start.position();
@@ -34,12 +33,12 @@ final class TableJoin extends SlideBySlide {
             apply(ReadingBatch.decode(spec.table(), changes.remove()));
             return true;
         }
-        return takenThrough == position() ? takeChanges(in) : joinNextSlide(in, out);
+        return takenThrough == position() ? takeChanges(in) : super.advance(in, out);
     }
 
     @Override
     public long heapBytes() {
-        return table.heapBytes();
+        return super.heapBytes() + table.heapBytes();
     }
 
     private boolean takeChanges(Inputs in) {
@@ -47,25 +46,15 @@ final class TableJoin extends SlideBySlide {
         Delivery delivery = in.past(1, takenThrough);
         if (delivery != null) {
             takenThrough = firstSlideOf(delivery);
-            batchesOf(delivery, takenThrough).forEach(changes::add);
+            changes.addAll(batchesOf(delivery, takenThrough));
         }
         return delivery != null;
     }
 
-    private boolean joinNextSlide(Inputs in, Output out) {
-        StreamSchema left = spec.join().left().schema();
-        if (spec.local()) {
-            long slide = in.blocks().nextBlock(position());
-            List<ReadingBatch> readings = slide > takenThrough ? List.of() : BlockReadings.of(in.blocks(), slide, left);
-            emit(out, Math.min(slide, takenThrough), readings.stream().map(table::match));
-            return true;
-        }
-        Delivery readings = in.past(0, position());
-        if (readings != null) {
-            long slide = Math.min(firstSlideOf(readings), takenThrough);
-            emit(out, slide, readingsOf(readings, slide, left).map(table::match));
-        }
-        return readings != null;
+    @Override
+    @Nullable
+    Slide next(Inputs in) {
+        return nextOf(in, spec.local(), spec.join().left().schema(), takenThrough, table::match);
     }
 
     private void apply(ReadingBatch rows) {

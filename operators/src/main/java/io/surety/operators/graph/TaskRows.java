@@ -3,24 +3,21 @@ package io.surety.operators.graph;
 import io.surety.protocol.ReadingBatch;
 import io.surety.query.graph.OperatorSpec;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Passes on the columns of a task's rows that another task needs. */
 final class TaskRows extends SlideBySlide {
     private final OperatorSpec.TaskRows spec;
 
     TaskRows(OperatorSpec.TaskRows spec, Start start) {
-        super(start);
+        super(start, spec.output());
         this.spec = spec;
     }
 
     @Override
-    public boolean advance(Inputs in, Output out) {
-        Delivery results = in.past(0, position());
-        if (results != null) {
-            long slide = firstSlideOf(results);
-            emit(out, slide, readingsOf(results, slide, spec.input()).map(this::pick));
-        }
-        return results != null;
+    @Nullable
+    Slide next(Inputs in) {
+        return nextOf(in, false, spec.input(), Long.MAX_VALUE, this::pick);
     }
 
     private ReadingBatch pick(ReadingBatch rows) {

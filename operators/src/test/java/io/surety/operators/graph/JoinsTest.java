@@ -52,7 +52,8 @@ class JoinsTest {
                                 "7000 3 0"))
                 .table(changes);
         assertThat(rowsOf(harness))
-                .containsExactly("2099 1 a", "2100 1 b", "2300 1 c", "2399 2 x", "7000 1 c", "7000 2 z", "7000 3 y");
+                .containsExactlyInAnyOrder(
+                        "2099 1 a", "2100 1 b", "2300 1 c", "2399 2 x", "7000 1 c", "7000 2 z", "7000 3 y");
     }
 
     @Test

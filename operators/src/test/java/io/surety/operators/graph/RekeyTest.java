@@ -15,12 +15,14 @@ import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RekeyTest {
     private static final Column TIME = new Column("ts", ColumnType.TIMESTAMP);
@@ -31,25 +33,24 @@ class RekeyTest {
             schema(List.of(TIME, HOME, PLUG, new Column("unused", ColumnType.BIGINT), LOAD));
     private static final StreamSchema BY_PLUG = schema(List.of(TIME, PLUG, HOME, LOAD));
 
-    @Test
-    void everyReadingReachesTheOneRangeOfItsNewKeyWhereverItsReplicaStarted() {
-        ReadingBatch sent = readings(2_000, 20);
+    @ParameterizedTest
+    @CsvSource({"2000, 20", "70000, 1"})
+    void everyReadingReachesTheOneRangeOfItsNewKeyWhereverItsReplicaStarted(int count, int seconds) {
+        ReadingBatch sent = readings(count, seconds);
         List<Span.Item> output = rekey(sent, 25);
 
         List<List<Object>> received = new ArrayList<>();
         for (int part = 0; part < 3; part++) {
             HashRange keys = HashRange.ALL.part(part, 3);
-            List<List<Object>> own = output.stream()
-                    .map(item -> Parcel.within(keys, Parcel.decode(BY_PLUG, item.value())))
-                    .filter(Objects::nonNull)
-                    .flatMap(parcel -> Parcel.decode(BY_PLUG, parcel).stream())
+            List<List<Object>> own = Parcel.within(keys, new Span(0, 25, output), BY_PLUG).items().stream()
+                    .flatMap(item -> Parcel.decode(BY_PLUG, item.value()).stream())
                     .flatMap(batch -> rowsOf(batch, 0, 1, 2, 3))
                     .toList();
             assertThat(own).isNotEmpty().allMatch(row -> keys.contains(Routing.hashOf((String) row.get(1))));
             received.addAll(own);
         }
-        assertThat(received)
-                .containsExactlyInAnyOrderElementsOf(rowsOf(sent, 0, 2, 1, 4).toList());
+        received.sort(Comparator.comparing(row -> (Long) row.get(2)));
+        assertThat(received).isEqualTo(rowsOf(sent, 0, 2, 1, 4).toList());
     }
 
     @Test

@@ -5,7 +5,9 @@ import io.surety.operators.GlobalsBuilder;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowTotal;
-import io.surety.operators.graph.BlockReadings;
+import io.surety.operators.graph.OperatorTypes;
+import io.surety.operators.graph.Parcel;
+import io.surety.operators.graph.RestartHarness;
 import io.surety.operators.keyed.IndexDisk;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.NetChanges;
@@ -15,9 +17,10 @@ import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
-import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.graph.History;
+import io.surety.query.graph.Vertex;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.Quantile;
@@ -30,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Runs a plan over the slides (origin, last] through the real blocks, counts and keyed operators, with no cluster. */
 final class LocalRun {
@@ -41,6 +43,7 @@ final class LocalRun {
     private final List<BlockStore> partitions = new ArrayList<>();
     private final NavigableMap<Long, Globals> globals = new TreeMap<>();
     private final List<List<Span.Item>> changes = new ArrayList<>();
+    private ReadingBatch shuffled;
 
     LocalRun(QueryPlan plan, List<Reading> readings, int partitionCount, long origin, long last) {
         this(plan, Upstream.NONE, readings, partitionCount, origin, last);
@@ -51,7 +54,7 @@ final class LocalRun {
         this.origin = origin;
         this.last = last;
         store(batchOf(readings), "blocks-", partitionCount);
-        shuffle.vertices().forEach(vertex -> store(takeAll(vertex.output()), "shuffled-", partitionCount));
+        shuffle.vertices().forEach(vertex -> store(takeAll(vertex), "shuffled-", partitionCount));
         List<RangeWindow> windows = new ArrayList<>();
         for (GlobalAggregate global : plan.globals()) {
             windows.add(new RangeWindow(ring(global, windows.size()), origin, global.windowSeconds(), true));
@@ -64,6 +67,10 @@ final class LocalRun {
         if (plan.keyed() != null) {
             partitions.forEach(blocks -> changes.add(runKeyed(blocks)));
         }
+    }
+
+    ReadingBatch shuffled() {
+        return shuffled;
     }
 
     List<Long> windowEnds() {
@@ -130,15 +137,17 @@ final class LocalRun {
         return all;
     }
 
-    private ReadingBatch takeAll(StreamSchema schema) {
-        ReadingBatch all = new ReadingBatch(schema, 0);
+    private ReadingBatch takeAll(Vertex vertex) {
+        ReadingBatch all = new ReadingBatch(vertex.output(), 0);
         for (BlockStore blocks : partitions) {
-            for (long slide = blocks.nextBlock(origin); slide <= last; slide = blocks.nextBlock(slide)) {
-                BlockReadings.of(blocks, slide, schema)
-                        .forEach(batch -> IntStream.range(0, batch.size()).forEach(row -> all.addRow(batch, row)));
-            }
+            new RestartHarness(start -> OperatorTypes.start(vertex.spec(), start), origin, last)
+                    .local(History.NONE, blocks)
+                    .check()
+                    .forEach(
+                            item -> Parcel.decode(vertex.output(), item.value()).forEach(all::addRows));
         }
         partitions.clear();
+        shuffled = all;
         return all;
     }
 

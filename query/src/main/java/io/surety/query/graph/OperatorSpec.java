@@ -3,12 +3,14 @@ package io.surety.query.graph;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.plan.Expression;
 import java.util.List;
 
 /** An operator's settings. The names are stored, and never change. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = OperatorSpec.Rekey.class, name = "rekey"),
+    @JsonSubTypes.Type(value = OperatorSpec.Combine.class, name = "combine"),
     @JsonSubTypes.Type(value = OperatorSpec.TaskRows.class, name = "task_rows"),
     @JsonSubTypes.Type(value = OperatorSpec.TableJoin.class, name = "table_join"),
     @JsonSubTypes.Type(value = OperatorSpec.KeyJoin.class, name = "key_join")
@@ -16,6 +18,23 @@ import java.util.List;
 public interface OperatorSpec {
     /** Copies a stream's readings, with the columns of the same names in another schema. */
     record Rekey(StreamSchema output) implements OperatorSpec {}
+
+    /**
+     * Folds readings into rows of the time, their group's keys and some partial aggregates. A group may have any number of
+     * rows in a slide.
+     *
+     * @param local whether its edge is the partition's own blocks
+     * @param arguments expressions over the input. Readings for which the first is null belong to no group. They share
+     *     a row whatever their keys, of which only the counts mean anything.
+     */
+    record Combine(
+            StreamSchema input,
+            boolean local,
+            List<Integer> keys,
+            List<Expression> arguments,
+            List<Partial> partials,
+            StreamSchema output)
+            implements OperatorSpec {}
 
     /**
      * Copies some columns of a task's {@link FlatRows}, all of them at each of its results.

@@ -1,13 +1,24 @@
 package io.surety.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.protocol.ColumnType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that run at every partition: window aggregations turn readings into rows, and feeds turn those into
  * the rows that the partition publishes. Most queries have one of each.
+ *
+ * @param weightColumn where the stream holds partial aggregates, its column that says how many readings a row stands for
  */
-public record KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
+public record KeyedPlan(
+        List<WindowAggregation> windows,
+        List<Feed> feeds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer weightColumn) {
+
+    public KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
+        this(windows, feeds, null);
+    }
     /**
      * One published table.
      *
@@ -17,7 +28,7 @@ public record KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
      * @param routingColumn which of those is the stream's first key column, or -1
      */
     public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount, int routingColumn) {
-        Feed withStages(List<Stage> newStages) {
+        public Feed withStages(List<Stage> newStages) {
             return new Feed(window, newStages, columns, keyCount, routingColumn);
         }
     }

@@ -19,7 +19,10 @@ record PlanRewrite(
                 each(plan.globals(), this::global),
                 keyed == null
                         ? null
-                        : new KeyedPlan(each(keyed.windows(), this::window), each(keyed.feeds(), this::feed)),
+                        : new KeyedPlan(
+                                each(keyed.windows(), this::window),
+                                each(keyed.feeds(), this::feed),
+                                keyed.weightColumn()),
                 new Gather(
                         each(
                                 gather.summaries(),

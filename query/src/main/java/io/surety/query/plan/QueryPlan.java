@@ -96,6 +96,11 @@ public record QueryPlan(
                 .toList();
     }
 
+    /** Null where each row of its stream is one reading. See {@link KeyedPlan#weightColumn}. */
+    public @Nullable Integer weightColumn() {
+        return keyed == null ? null : keyed.weightColumn();
+    }
+
     /** The last window_end at or before a slide. */
     public long resultThrough(long slide) {
         return slide - Math.floorMod(slide - offsetSeconds, slideSeconds);

@@ -1,5 +1,6 @@
 package io.surety.server.explain;
 
+import io.surety.api.Redundancy;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.planning.StateEstimate;
 import io.surety.query.manifest.Manifest;
@@ -19,17 +20,17 @@ import java.util.stream.Stream;
 public record Explanation(
         List<String> graph, List<String> plan, List<String> shares, List<String> state, List<String> fallbacks) {
     /** Explains a task of {@code declared}, as if that were applied on top of {@code current}. */
-    public static Explanation of(TaskDefinition task, Manifest declared, Manifest current) {
+    public static Explanation of(TaskDefinition task, Manifest declared, Manifest current, Redundancy copies) {
         Manifest all = withTerms(current.with(declared).withInner());
         StreamDefinition stream = all.streams().stream()
                 .filter(candidate -> candidate.name().equals(task.stream()))
                 .findFirst()
                 .orElseThrow();
         return new Explanation(
-                GraphLines.of(task, all),
+                GraphLines.of(task, all, copies),
                 ManifestCompiler.explain(task, stream.schema()),
                 shares(task, declared, current),
-                StateEstimate.of(task.plan(), stream, Durations::format),
+                StateEstimate.of(task.plan(), stream, copies, Durations::format),
                 Fallbacks.of(task, stream));
     }
 

@@ -1,5 +1,6 @@
 package io.surety.server.explain;
 
+import io.surety.api.Redundancy;
 import io.surety.control.planning.StateEstimate;
 import io.surety.protocol.Column;
 import io.surety.protocol.StreamSchema;
@@ -30,17 +31,19 @@ final class GraphLines {
 
     private final Manifest all;
     private final Upstream upstream;
+    private final Redundancy copies;
     private final Set<Source> drawn = new HashSet<>();
     private final List<String> lines = new ArrayList<>();
 
-    private GraphLines(Manifest all, Upstream upstream) {
+    private GraphLines(Manifest all, Upstream upstream, Redundancy copies) {
+        this.copies = copies;
         this.all = all;
         this.upstream = upstream;
     }
 
     /** @param all with its inner streams and tasks */
-    static List<String> of(TaskDefinition task, Manifest all) {
-        GraphLines graph = new GraphLines(all, task.upstream());
+    static List<String> of(TaskDefinition task, Manifest all, Redundancy copies) {
+        GraphLines graph = new GraphLines(all, task.upstream(), copies);
         graph.lines.add("task " + task.name());
         graph.draw(Source.stream(task.stream()), "", "");
         return graph.lines;
@@ -70,7 +73,7 @@ final class GraphLines {
         StreamDefinition stream = named(all.streams(), StreamDefinition::name, part.stream());
         Stream.of(
                         ManifestCompiler.explain(part, stream.schema()),
-                        StateEstimate.of(part.plan(), stream, Durations::format))
+                        StateEstimate.of(part.plan(), stream, copies, Durations::format))
                 .flatMap(List::stream)
                 .forEach(line -> lines.add(indent + line));
         draw(Source.stream(part.stream()), "", indent);
@@ -79,7 +82,11 @@ final class GraphLines {
     private void draw(Vertex vertex, String indent) {
         lines.add(indent + "sends on ("
                 + vertex.output().columns().stream().map(Column::name).collect(Collectors.joining(", ")) + ") of each "
-                + (vertex.spec() instanceof OperatorSpec.TaskRows ? "row at each result, changed or not" : "row"));
+                + switch (vertex.spec()) {
+                    case OperatorSpec.TaskRows _ -> "row at each result, changed or not";
+                    case OperatorSpec.Combine _ -> "group in each batch of readings";
+                    default -> "row";
+                });
         if (vertex.spec() instanceof OperatorSpec.TableJoin table) {
             boolean whole = vertex.inputs().getLast().routing() == Routing.BROADCAST;
             lines.add(indent + "holds about " + Math.ceilDiv(table.join().bytesPerRightRow() * ROWS, 1_000_000)

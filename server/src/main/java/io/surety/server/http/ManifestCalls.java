@@ -1,7 +1,9 @@
 package io.surety.server.http;
 
 import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
+import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
@@ -38,17 +40,22 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
     private CompletableFuture<Reply> apply(String text, Manifest current, boolean dryRun, Ticket ticket) {
         Manifest declared = ManifestCompiler.compile(text, current);
         return gateway.apply(declared, dryRun, ticket)
-                .thenApplyAsync(
-                        applied -> Reply.ok(dryRun ? explained(applied, declared, current) : applied), compiler);
+                .thenCompose(applied -> dryRun
+                        ? gateway.status()
+                                .thenApplyAsync(
+                                        status -> Reply.ok(explained(applied, declared, current, status)), compiler)
+                        : CompletableFuture.supplyAsync(() -> Reply.ok(applied), compiler));
     }
 
-    private static ObjectNode explained(Applied applied, Manifest declared, Manifest current) {
+    private static ObjectNode explained(Applied applied, Manifest declared, Manifest current, ClusterStatus status) {
+        Redundancy copies = new Redundancy(status.survive(), status.computing());
         ObjectNode reply = Json.MAPPER.valueToTree(applied);
         for (JsonNode change : reply.path("tasks")) {
             for (TaskDefinition task : declared.tasks()) {
                 if (task.name().equals(change.path("name").asString())) {
                     ((ObjectNode) change)
-                            .setAll(Json.MAPPER.<ObjectNode>valueToTree(Explanation.of(task, declared, current)));
+                            .setAll(Json.MAPPER.<ObjectNode>valueToTree(
+                                    Explanation.of(task, declared, current, copies)));
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.surety.server.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.Redundancy;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
@@ -21,7 +22,7 @@ class ExplanationTest {
         Manifest declared = ManifestCompiler.compile(text, current);
         return declared.tasks().stream()
                 .filter(task -> task.name().equals(name))
-                .map(task -> Explanation.of(task, declared, current))
+                .map(task -> Explanation.of(task, declared, current, Redundancy.TWO))
                 .findFirst()
                 .orElseThrow();
     }
@@ -62,7 +63,8 @@ class ExplanationTest {
     void estimatesASelectedQuantilesHeapByKeyAndByReading() throws IOException {
         Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
         assertThat(explain("plug_medians", example("plug-medians"), voltline).state())
-                .anyMatch(line -> line.contains("190 MB of heap for each 100000, and 2.2 GB for their values"));
+                .anyMatch(line -> line.contains(
+                        "190 MB of heap for each 100000, and 2.2 GB for their values, or 630 kB for each group"));
     }
 
     @Test
@@ -93,6 +95,7 @@ class ExplanationTest {
     @Test
     void estimatesStateAtTheStreamsRate() throws IOException {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
+                .anyMatch(line -> line.startsWith("for each of 5 replicas (only 3 compute"))
                 .anyMatch(line -> line.contains("of counts: 11 GB of disk"))
                 .anyMatch(line -> line.contains("1h of readings: 3.5 GB of disk"));
     }

@@ -54,8 +54,10 @@ final class Joins {
                     join,
                     "a join's sides share one "
                             + (frame.slideSeconds() == other.slideSeconds()
-                                    ? "offset, here " + frame.offsetSeconds()
-                                    : "slide, here " + frame.slideSeconds())
+                                    ? "offset, but these have " + frame.offsetSeconds() + " s and "
+                                            + other.offsetSeconds()
+                                    : "slide, but these have " + frame.slideSeconds() + " s and "
+                                            + other.slideSeconds())
                             + " s");
         }
         boolean swapped = !outer
@@ -167,7 +169,7 @@ final class Joins {
             onWindowEnd |= conjuncts(where, consumed).stream().anyMatch(part -> linksWindowEnds(part, left, right));
         }
         if (needsWindowEnd && !onWindowEnd) {
-            throw new Refusal(join, "a join must be on window_end");
+            throw new Refusal(join, "a join must be on window_end, which is equal on both sides");
         }
         return rest;
     }

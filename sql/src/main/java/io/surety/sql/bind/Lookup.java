@@ -100,8 +100,9 @@ final class Lookup {
                 }
             }
         }
-        throw new Refusal("a join must be on the right side's whole key, so " + key.name()
-                + " must equal a column of the left side that has its type");
+        throw new Refusal(
+                "a join must be on the right side's whole key, so " + key.name()
+                        + " must equal a column of the left side that has its type. If the right side has many rows for one of the left, swap the sides");
     }
 
     /** Sees through the further condition of an earlier LEFT JOIN. */

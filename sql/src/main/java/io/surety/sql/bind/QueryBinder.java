@@ -67,7 +67,9 @@ final class QueryBinder {
             case SqlWith with -> with(with);
             case SqlIdentifier name -> {
                 if (sql.periodOf(name) != null) {
-                    throw new Refusal(name, "FOR SYSTEM_TIME is for a table on the right side of a join");
+                    throw new Refusal(
+                            name,
+                            "FOR SYSTEM_TIME is for a table on the right side of a join. Streams and tasks are joined as aggregated rows, USING (window_end, ...)");
                 }
                 Relation named = namedQueries.get(name.names.getLast());
                 yield named == null ? read(name) : named;
@@ -92,7 +94,8 @@ final class QueryBinder {
         if (named.frame().origin() instanceof Origin.Table) {
             throw new Refusal(
                     name,
-                    "a table is read as the right side of a join: JOIN " + name + " FOR SYSTEM_TIME AS OF a time");
+                    "a table is read as the right side of a join: JOIN " + name
+                            + " FOR SYSTEM_TIME AS OF a time, which is the readings' time column or the rows' window_end");
         }
         return named;
     }

@@ -94,7 +94,14 @@ final class ValidatedSql {
             root = validator.validate(parsed);
         } catch (CalciteContextException invalid) {
             Throwable cause = Objects.requireNonNullElse(invalid.getCause(), invalid);
-            throw new Refusal(invalid.getPosLine(), invalid.getPosColumn(), firstLine(cause));
+            boolean quoted = sql.lines()
+                    .skip(Math.max(0, invalid.getPosLine() - 1))
+                    .limit(1)
+                    .anyMatch(line -> line.startsWith("\"", invalid.getPosColumn() - 1));
+            throw new Refusal(
+                    invalid.getPosLine(),
+                    invalid.getPosColumn(),
+                    Hints.ofValidation(firstLine(cause), quoted, catalog));
         } catch (Refusal | SuretyException ofTaskThatIsRead) {
             throw ofTaskThatIsRead;
         } catch (RuntimeException | AssertionError unexplained) {
@@ -153,9 +160,7 @@ final class ValidatedSql {
                     ? "the query is nested too deeply"
                     : firstLine(malformed).replaceFirst("\\s+at line \\d+, column \\d+\\.?", "");
             throw new Refusal(
-                    position.getLineNum(),
-                    position.getColumnNum(),
-                    "syntax error: " + reason + " (a name that is an SQL keyword needs double quotes)");
+                    position.getLineNum(), position.getColumnNum(), "syntax error: " + Hints.ofSyntax(reason));
         }
         if (statements.isEmpty()) {
             throw new Refusal("there is no query, only a comment");

@@ -56,7 +56,7 @@ record Partials(List<Expression> valueGroups, List<WindowAggregate> partial, Lis
     }
 
     /** A rounded partial sum of DOUBLEs would make the total depend on the partitioning. */
-    private static boolean hasNoPartialAnswer(WindowAggregate aggregate) {
+    static boolean hasNoPartialAnswer(WindowAggregate aggregate) {
         return switch (aggregate.kind()) {
             case COUNT, MIN, MAX -> false;
             default -> aggregate.kind().parts() == 0 || aggregate.argumentType().equals(ColumnType.DOUBLE);

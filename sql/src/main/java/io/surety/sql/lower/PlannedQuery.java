@@ -25,7 +25,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
         }
         PlannedQuery inPlace = inPlace(query, stream);
         List<Integer> keys = stream.schema().keyColumns();
-        return sendingValues(inPlace.plan)
+        return toShuffle(inPlace.plan)
                 .flatMap(window -> window.keyPositions().stream())
                 .distinct()
                 .map(lead -> derived(
@@ -33,8 +33,8 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                         Stream.concat(Stream.of(keys.get(lead)), keys.stream())
                                 .distinct()
                                 .toList()))
-                .filter(shuffled -> sendingValues(shuffled.plan).count()
-                        < sendingValues(inPlace.plan).count())
+                .filter(shuffled -> toShuffle(shuffled.plan).count()
+                        < toShuffle(inPlace.plan).count())
                 .findFirst()
                 .orElse(inPlace);
     }
@@ -46,15 +46,16 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
     }
 
     /**
-     * The aggregations whose whole window the control nodes would hold, since their groups span partitions and cannot be
-     * merged from a row each. Those that can are far cheaper merged than shuffled: see journal/derived-streams.md.
+     * The aggregations whose groups span partitions, and that either can be folded first or would bring their whole window to
+     * the control nodes. Others are cheaper merged there than shuffled: see journal/derived-streams.md.
      */
-    private static Stream<WindowAggregation> sendingValues(QueryPlan plan) {
+    private static Stream<WindowAggregation> toShuffle(QueryPlan plan) {
         List<WindowAggregation> windows =
                 plan.keyed() == null ? List.of() : plan.keyed().windows();
         return windows.stream()
-                .filter(window -> !window.valueGroups().isEmpty()
-                        && !window.keyPositions().contains(0));
+                .filter(window ->
+                        (Combining.canFold(plan) || !window.valueGroups().isEmpty())
+                                && !window.keyPositions().contains(0));
     }
 
     private static PlannedQuery derived(BoundQuery query, List<Integer> keys) {
@@ -69,16 +70,16 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .flatMap(Collection::stream)
                 .distinct()
                 .toList();
+        QueryPlan shuffled = plan.renumbered(columns::indexOf, position -> keptKeys.indexOf(keys.get(position)));
+        Combining combining = Vertices.hasIngested(origin) ? Combining.of(shuffled) : null;
         Vertices vertices = new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds());
         String stream = vertices.derive(
                 origin,
                 columns,
                 keptKeys.size(),
-                plan.rowsCanBeShared() && plan.globals().isEmpty());
-        return new PlannedQuery(
-                stream,
-                plan.renumbered(columns::indexOf, position -> keptKeys.indexOf(keys.get(position))),
-                vertices.upstream());
+                plan.rowsCanBeShared() && plan.globals().isEmpty(),
+                combining);
+        return new PlannedQuery(stream, combining == null ? shuffled : combining.plan(), vertices.upstream());
     }
 
     private static int noted(Set<Integer> read, int column) {

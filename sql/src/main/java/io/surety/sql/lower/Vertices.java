@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the vertices of an {@link Origin}. Each gives only the columns that the next one needs, with the time first and then its keys. */
 final class Vertices {
@@ -54,9 +55,12 @@ final class Vertices {
      * Adds a derived stream, and returns its name.
      *
      * @param keepsKey whether the readings of one first key affect only the rows of that key
+     * @param combining null to send every reading
      */
-    String derive(Origin origin, List<Integer> columns, int keyCount, boolean keepsKey) {
-        Vertex vertex = vertexOf(origin, columns, keyCount, keepsKey ? columns.get(1) : NO_COLUMN);
+    String derive(Origin origin, List<Integer> columns, int keyCount, boolean keepsKey, @Nullable Combining combining) {
+        Vertex vertex = combining == null
+                ? vertexOf(origin, columns, keyCount, keepsKey ? columns.get(1) : NO_COLUMN)
+                : combine(origin, columns, keyCount, combining);
         String name = Upstream.nameOf("shuffled", vertex.name());
         streams.add(StreamDefinition.derived(name, vertex, clockOf(vertex.beside())));
         return name;
@@ -89,6 +93,18 @@ final class Vertices {
                         Edge.local(stream.name()));
             case Origin.Table _ -> throw new IllegalArgumentException("a join reads " + origin + " itself");
         };
+    }
+
+    private Vertex combine(Origin origin, List<Integer> columns, int keyCount, Combining combining) {
+        String hint = "combine_" + windowSeconds + "s";
+        if (origin instanceof Origin.Ingested(StreamDefinition stream)) {
+            OperatorSpec.Combine spec = combining.vertexOver(schemaOf(origin, columns, keyCount), true);
+            return add(hint, spec, stream.name(), spec.output(), Edge.local(stream.name()));
+        }
+        Vertex before = vertexOf(origin, columns, keyCount, NO_COLUMN);
+        OperatorSpec.Combine spec = combining.vertexOver(before.output(), false);
+        return add(
+                hint, spec, before.beside(), spec.output(), new Edge(before.asSource(), Routing.LOCAL, History.NONE));
     }
 
     private Vertex rowsOf(TaskDefinition task, List<Integer> columns, StreamSchema output, int keptKey) {
@@ -169,7 +185,8 @@ final class Vertices {
         return vertex;
     }
 
-    private static boolean hasIngested(Origin origin) {
+    /** Whether its readings are a stream's, and not a task's rows. */
+    static boolean hasIngested(Origin origin) {
         return origin instanceof Origin.Joined joined ? hasIngested(joined.left()) : origin instanceof Origin.Ingested;
     }
 
