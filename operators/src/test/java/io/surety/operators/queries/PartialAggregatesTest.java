@@ -78,7 +78,7 @@ class PartialAggregatesTest {
                         second * 1000L + index,
                         List.of("a", "b", "c", "d").get(random.nextInt(4)),
                         0,
-                        index % 2 * random.nextInt(1, 5),
+                        index % 2 * random.nextLong(1, 5),
                         random.nextInt(-500, 500),
                         level));
             }

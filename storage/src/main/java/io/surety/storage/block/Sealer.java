@@ -127,13 +127,13 @@ final class Sealer {
             firstRows[place] = row;
         }
         if (extras.size() >= FEWEST_DEALT) {
-            dealExtrasByKey();
+            sortExtrasByKey();
+        } else {
+            IntArrays.mergeSort(extras.elements(), 0, extras.size(), this::compare);
         }
-        IntArrays.mergeSort(extras.elements(), 0, extras.size(), this::compare);
     }
 
-    /** A key's readings mostly come in order, so this leaves a merge sort little to do. */
-    private void dealExtrasByKey() {
+    private void sortExtrasByKey() {
         int[] sources = extras.toIntArray();
         int[] starts = new int[Tiles.KEYS + 1];
         for (int source : sources) {
@@ -142,6 +142,40 @@ final class Sealer {
         addUp(starts);
         for (int source : sources) {
             extras.elements()[starts[placeOf(source)]++] = source;
+        }
+
+        values = LongArrays.grow(values, sources.length, 0);
+        for (int place = 0, from = 0; place < Tiles.KEYS; from = starts[place++]) {
+            sortExtras(from, starts[place], layout.timePosition());
+        }
+    }
+
+    /** Orders one key's extras that tie in the later columns. A derived stream has hundreds, too many to compare by row. */
+    private void sortExtras(int from, int to, int position) {
+        if (to - from < 2 || position < 0) {
+            return;
+        }
+        int[] sources = extras.elements();
+        long first = valueOf(position, sources[from]);
+        for (int i = from; i < to; i++) {
+            long value = valueOf(position, sources[i]);
+            long offset = value - first;
+            if (offset != (int) offset || (offset < 0) != (value < first)) {
+                IntArrays.quickSort(sources, from, to, this::compare);
+                return;
+            }
+            values[i] = (offset << Integer.SIZE) | Integer.toUnsignedLong(sources[i]);
+        }
+        Arrays.sort(values, from, to);
+        for (int i = from; i < to; i++) {
+            sources[i] = (int) values[i];
+        }
+
+        for (int start = from, end = from; position > 0 && start < to; start = end) {
+            while (end < to && values[end] >> Integer.SIZE == values[start] >> Integer.SIZE) {
+                end++;
+            }
+            sortExtras(start, end, position - 1);
         }
     }
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockStoreTest {
     private static final StreamSchema SCHEMA = SampleReadings.schema(2, true);
@@ -57,6 +59,31 @@ class BlockStoreTest {
 
         assertThat(log.heldThrough(SLIDE)).isEqualTo(SLIDE);
         assertThat(verdictsOf(stored)).hasSize(stored.size()).containsOnly(Verdict.DUPLICATE);
+    }
+
+    /** As a derived stream has them. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {3, 1L << 30, Long.MAX_VALUE})
+    void readingsOfOneKeyAndTimeAreOrderedByTheirValues(long spread) {
+        Random random = new Random(spread);
+        ReadingBatch batch = SampleReadings.of(random, SCHEMA, 1);
+        int minor = SCHEMA.valueColumns().getFirst();
+        int major = SCHEMA.valueColumns().getLast();
+        List<long[]> added = new ArrayList<>();
+        for (int count = 0; count < 300; count++) {
+            added.add(random.longs(2, -spread, spread).toArray());
+            batch.longs(major)[0] = added.getLast()[0];
+            batch.longs(minor)[0] = added.getLast()[1];
+            store.addAll(batch);
+        }
+
+        Tiles tile = store.preview(SLIDE).tiles();
+
+        assertThat(tile.next()).isTrue();
+        added.sort(Arrays::compare);
+        assertThat(IntStream.range(0, tile.size())
+                        .mapToObj(row -> new long[] {tile.values(major)[row], tile.values(minor)[row]}))
+                .containsExactlyElementsOf(added);
     }
 
     /** Its directory is longer than the first read. */
