@@ -6,6 +6,7 @@
   </appender>
 
   <logger name="io.surety" level="${surety.log:-OFF}"/>
+  <logger name="Milestone" level="${surety.log.milestones:-OFF}"/>
   <root level="OFF">
     <appender-ref ref="out"/>
   </root>

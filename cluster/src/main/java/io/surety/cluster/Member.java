@@ -36,6 +36,7 @@ import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Replanner;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -194,6 +195,13 @@ final class Member {
         ControlState state = services.control().state();
         placeControlReplica();
         replicas.update(state);
+        services.links()
+                .consensus()
+                .setCold(state.map().nodes().stream()
+                        .filter(node -> state.attendance().cold().contains(node.id()))
+                        .sorted(Comparator.comparingLong(NodeAddress::generation))
+                        .map(NodeAddress::id)
+                        .toList());
         if (state.map().version() != standbyVersion) {
             standbyVersion = state.map().version();
             services.links().peers().setStandby(state.map().partnersOf(address.id()));
@@ -231,6 +239,7 @@ final class Member {
                     services.meter().ordered(services.links().platform().controlLoop()),
                     formation.identity(),
                     services.feeds(),
+                    services.pace(),
                     services.control(),
                     replica -> new Roots(services, replica, replanner, witness.absences()));
         } else if (!wanted && controlReplica != null && services.control().joined()) {

@@ -99,6 +99,10 @@ public final class ControlCalls {
     static final Method<Long, Boolean> CATCH_UP =
             new Method<>("control.catch-up", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
 
+    /** Any replica answers it at once. */
+    public static final Method<Boolean, Boolean> ECHO =
+            new Method<>("control.echo", Network.Lane.URGENT, Codec.BOOLEAN, Codec.BOOLEAN);
+
     private ControlCalls() {}
 
     private static <Q> Method<Q, Long> edit(String name, Codec<Q> request) {

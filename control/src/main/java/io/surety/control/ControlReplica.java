@@ -15,6 +15,7 @@ import io.surety.control.removal.Order;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.WorkerLoop;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
@@ -43,6 +44,7 @@ public final class ControlReplica {
     private final Group<Boolean> group;
     private final Function<ControlReplica, TaskRoots> rootsFactory;
     private final ControlView view;
+    private final BackgroundPace pace;
     private @Nullable Controller controller;
     private long ledTerm;
     private long orderedInTerm;
@@ -66,12 +68,14 @@ public final class ControlReplica {
             WorkerLoop loop,
             Identity identity,
             FeedStore store,
+            BackgroundPace pace,
             ControlView view,
             Function<ControlReplica, TaskRoots> rootsFactory) {
         this.links = links;
         this.loop = loop;
         this.rootsFactory = rootsFactory;
         this.view = view;
+        this.pace = pace;
         this.watchers = new Waiters(loop);
         this.held = new HeldSlides(links.platform().clock(), () -> state().map());
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
@@ -95,6 +99,7 @@ public final class ControlReplica {
                                         2 * Feed.WAIT_MS,
                                         "a change",
                                         () -> state().version() > version ? state().since(version) : null)));
+        links.rpc().serve(ControlCalls.ECHO, CompletableFuture::completedFuture);
         serve(links.leaders().open(ControlCalls.GROUP, group, loop));
     }
 
@@ -239,7 +244,7 @@ public final class ControlReplica {
         if (leads && controller == null && !carriesOutOrder(term)) {
             ledTerm = term;
             ledSinceMs = links.platform().clock().monotonicMs();
-            controller = new Controller(links, this, rootsFactory.apply(this));
+            controller = new Controller(links, this, pace, rootsFactory.apply(this));
             controller.start();
         }
     }

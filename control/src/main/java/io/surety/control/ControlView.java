@@ -9,9 +9,11 @@ import io.surety.control.lineage.Joining;
 import io.surety.control.removal.Order;
 import io.surety.dataflow.feed.FeedDirectory;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedReader;
 import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.Async;
 import io.surety.mesh.CatalogLease;
+import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Formation;
 import io.surety.mesh.Identity;
 import io.surety.mesh.Links;
@@ -165,6 +167,19 @@ public final class ControlView implements FeedDirectory, Joining.Control {
         return Stream.concat(links.rpc().nearestFirst(map.computingOf(feed)).stream(), map.replicasOf(feed).stream())
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * How long to wait at one replica for what is due so long after a slide's close. Among hundreds of nodes one is always
+     * slow, so a second replica is asked as soon as the slide is overdue.
+     */
+    public long patienceMs(long streamId, long slide, long dueAfterMs) {
+        long nowMs = links.clock().nowMs();
+        return map().stream(streamId)
+                .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
+                .map(stream -> stream.timetable().closesAtMs(slide) + dueAfterMs - nowMs)
+                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.surety.control.planning.KeyRoom;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
+import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
@@ -51,6 +52,7 @@ final class Controller {
     private final Links links;
     private final ControlReplica replica;
     private final ControlReplica.TaskRoots roots;
+    private final BackgroundPace pace;
     private final Loop loop;
     private final Splitter splitter;
     private final Edits edits;
@@ -73,7 +75,8 @@ final class Controller {
 
     private boolean stopped;
 
-    Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
+    Controller(Links links, ControlReplica replica, BackgroundPace pace, ControlReplica.TaskRoots roots) {
+        this.pace = pace;
         this.links = links;
         this.replica = replica;
         this.roots = roots;
@@ -91,7 +94,7 @@ final class Controller {
         marksVersion = replica.state().version();
         stateChanged();
         recorder.start();
-        loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
+        surveyIn(SURVEY_PERIOD_MS / 4);
     }
 
     void stateChanged() {
@@ -300,18 +303,22 @@ final class Controller {
                                 : control.replicas().getFirst());
     }
 
+    /** It has every node force all its feeds, and the commits of a result would wait behind those. */
+    private void surveyIn(long delayMs) {
+        loop.schedule(pace.outsideQuiet(delayMs), this::survey);
+    }
+
     private void survey() {
         if (stopped) {
             return;
         }
         long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
-        loop.when(takeSurvey(), taken -> {
+        // A silent node can hold it up until the next close, and a cold controller's planning would then keep the roots
+        // waiting.
+        loop.when(Async.then(loop, takeSurvey(), taken -> Async.after(loop, pace.outsideQuiet(0), taken)), taken -> {
             survey = taken;
-            Runnable again = () -> loop.schedule(
-                    Math.max(
-                            LEAST_SURVEY_GAP_MS,
-                            dueMs - links.platform().clock().monotonicMs()),
-                    this::survey);
+            Runnable again = () -> surveyIn(Math.max(
+                    LEAST_SURVEY_GAP_MS, dueMs - links.platform().clock().monotonicMs()));
             Async.when(
                     loop,
                     Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),

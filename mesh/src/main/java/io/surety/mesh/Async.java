@@ -6,6 +6,7 @@ import io.surety.storage.MissingSlidesException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,6 +73,24 @@ public final class Async {
         }
         if (parts.isEmpty()) {
             result.complete(List.of());
+        }
+        return result;
+    }
+
+    /** Succeeds as soon as so many have, and fails as soon as too few are left. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The outcomes go to the result.
+    public static <T> CompletableFuture<Boolean> atLeast(int needed, List<CompletableFuture<T>> parts) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        AtomicInteger successes = new AtomicInteger();
+        AtomicInteger failures = new AtomicInteger();
+        for (CompletableFuture<T> part : parts) {
+            part.whenComplete((_, failure) -> {
+                if (failure == null && successes.incrementAndGet() == needed) {
+                    result.complete(true);
+                } else if (failure != null && failures.incrementAndGet() > parts.size() - needed) {
+                    result.completeExceptionally(unwrap(failure));
+                }
+            });
         }
         return result;
     }

@@ -48,8 +48,21 @@ class TakeoverTest {
             live.run(3);
         });
 
-        assertThat(delaysMs).hasSizeGreaterThan(5).allMatch(delayMs -> delayMs < 100);
+        assertThat(delaysMs).hasSizeGreaterThan(5).allMatch(delayMs -> delayMs < 60);
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
+    }
+
+    /** Two are for the close, since a node forces its own partitions' and then the others'. The globals and the header have one each. */
+    @Test
+    void aResultWaitsForFourForcedWritesInTurn() {
+        LiveCluster live = warmCluster(0);
+        for (int node = 0; node < 3; node++) {
+            live.cluster.machine(node).disk().slowForces(20, 21);
+        }
+
+        assertThat(live.delaysMs("strict", () -> live.run(10)))
+                .hasSizeGreaterThan(10)
+                .allMatch(delayMs -> delayMs < 95);
     }
 
     @Test

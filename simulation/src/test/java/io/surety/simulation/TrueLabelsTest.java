@@ -58,6 +58,31 @@ class TrueLabelsTest {
         assertThat(isDelayed(result)).isTrue();
     }
 
+    /** The globals have only just been committed then. */
+    @Test
+    void aResultWhoseMajorityWasPausedWhileItsRowsWereMadeIsDelayed() {
+        homes.apply(", partitions: 1", Homes.task("t", SUMS, ""));
+        homes.keepSending();
+        homes.run(10);
+        IntStream.range(0, 3).forEach(node -> homes.cluster.machine(node).setTaskCostUs(15_000));
+        homes.run(5);
+        long earlier = homes.now() - 5;
+        long usualMs = homes.results("t", earlier, earlier)
+                        .getFirst()
+                        .get("decided_at")
+                        .decimalValue()
+                        .movePointRight(3)
+                        .longValue()
+                % 1000;
+        List<String> others = allBut(controller());
+        homes.simulation.runFor(1_000 + usualMs - 7 - homes.simulation.nowMs() % 1000);
+        long slide = homes.now() - 3;
+        homes.pause(others, 3_000);
+        homes.run(10);
+
+        assertThat(homes.results("t", slide, slide)).allMatch(TrueLabelsTest::isDelayed);
+    }
+
     @Test
     void aBackfillHasNoCeilingsHoweverSoonItsStreamGoesLive() {
         String task = Homes.task("t", SUMS, ", fallback: {min_coverage: 0.1}");

@@ -127,7 +127,8 @@ public final class ClosedInputs {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         PartitionCalls.CountsRequest request = scope.request(branch, range, after);
-        long patienceMs = services.patienceMs(scope.streamId(), after + 1, (branch.height() + 1) * DUE_MS_PER_LEVEL);
+        long patienceMs =
+                services.control().patienceMs(scope.streamId(), after + 1, (branch.height() + 1) * DUE_MS_PER_LEVEL);
         if (!branch.isLeaf()) {
             return rpc.askAny(
                     hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));

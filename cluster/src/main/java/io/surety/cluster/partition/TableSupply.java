@@ -68,7 +68,7 @@ record TableSupply(NodeServices services, Loop loop, String name, HashRange keys
                 .rpc()
                 .askAny(
                         services.control().replicas(blocks),
-                        services.patienceMs(table.id(), after + 1, DUE_MS),
+                        services.control().patienceMs(table.id(), after + 1, DUE_MS),
                         PartitionCalls.EXTRACT,
                         new PartitionCalls.ExtractRequest(
                                 blocks, keys, after, skipped, Extract.MAX_BYTES, after == start, false));

@@ -62,7 +62,7 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                     .rpc()
                     .askInTurn(
                             services.control().replicas(feed),
-                            services.patienceMs(vertex.streamId(), after + 1, DUE_MS),
+                            services.control().patienceMs(vertex.streamId(), after + 1, DUE_MS),
                             PartitionCalls.SHARE,
                             request)
                     .thenApply(Answer::value);

@@ -31,12 +31,14 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final RangeBalancer balancer;
     private final StoredPlans storedPlans;
     private final Interruptions interruptions;
+    private final Commits commits;
 
     public Roots(NodeServices services, ControlReplica control, Replanner replanner, Absences absences) {
         this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
         this.services = services;
         this.control = control;
         this.interruptions = new Interruptions(services.links(), control.loop(), absences);
+        this.commits = new Commits(services.links(), control, interruptions);
         this.balancer = new RangeBalancer(services.links(), control);
     }
 
@@ -52,8 +54,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         }
         for (StreamEntry stream : map.startedStreams()) {
             streams.computeIfAbsent(
-                            stream.id(),
-                            id -> new StreamRoots(services, control, interruptions, stream, map.tasksOf(id)))
+                            stream.id(), id -> new StreamRoots(services, control, commits, stream, map.tasksOf(id)))
                     .advance();
         }
     }

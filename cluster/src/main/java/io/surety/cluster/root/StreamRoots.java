@@ -62,11 +62,7 @@ final class StreamRoots {
     }
 
     StreamRoots(
-            NodeServices services,
-            ControlReplica control,
-            Interruptions interruptions,
-            StreamEntry stream,
-            List<TaskEntry> tasks) {
+            NodeServices services, ControlReplica control, Commits commits, StreamEntry stream, List<TaskEntry> tasks) {
         this.taskIds = idsOf(tasks);
         this.upgrading = StoredPlans.areOutdated(tasks);
         for (TaskEntry task : tasks) {
@@ -82,7 +78,7 @@ final class StreamRoots {
             TaskRoot root = new TaskRoot(
                     services,
                     control,
-                    interruptions,
+                    commits,
                     task,
                     new TaskWindows(task.plan(), series),
                     () -> used.values().forEach(search -> search.wake.run()));

@@ -18,7 +18,6 @@ import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Nudge;
 import io.surety.operators.EarlyGlobals;
 import io.surety.operators.Globals;
-import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.storage.MissingSlidesException;
@@ -42,7 +41,7 @@ final class TaskRoot {
 
     private final NodeServices services;
     private final ControlReplica control;
-    private final Interruptions interruptions;
+    private final Commits commits;
     private final Guards.Guard guard;
     private final Loop loop;
     private final Nudge wake;
@@ -54,19 +53,19 @@ final class TaskRoot {
     private final ContractKeeper keeper;
     private final InputLabels inputs;
     private final Set<FeedId> deciding = new HashSet<>();
-    private boolean justCommitted;
+    private boolean justProven;
     private boolean stopped;
 
     TaskRoot(
             NodeServices services,
             ControlReplica control,
-            Interruptions interruptions,
+            Commits commits,
             TaskEntry task,
             TaskWindows windows,
             Runnable onDecision) {
         this.services = services;
         this.control = control;
-        this.interruptions = interruptions;
+        this.commits = commits;
         this.guard = services.guards().guard(task.id(), "the root of " + task.name());
         this.loop = guard.over(control.loop().forWork(new Work.Task(task.id())));
         this.wake = new Nudge(loop, this::advance);
@@ -84,7 +83,7 @@ final class TaskRoot {
                 windows,
                 rows,
                 new Alarm(clock, loop, this::advance),
-                new Causes(taskId, services.links(), control, interruptions),
+                new Causes(taskId, services.links(), control, commits.interruptions()),
                 control.held(),
                 new EarlyTallies(services, loop, taskId, rows, () -> lastCoverage(task())));
     }
@@ -241,10 +240,10 @@ final class TaskRoot {
 
     /**
      * A header says when it was decided, and must say so before it commits. A controller that has lost its majority does not
-     * know that at first. So a header is made only straight after another commit, if need be an empty one.
+     * know that at first. So a header is made only straight after the group has shown that it can commit.
      */
     private void decideResults(FeedId feed, long through, Supplier<List<ControlMachine.Decision>> decisions) {
-        decide(feed, justCommitted || !stream().hasCeilingAt(through) ? decisions.get() : List.of());
+        decide(feed, justProven || !stream().hasCeilingAt(through) ? decisions.get() : List.of());
     }
 
     private ResultHeader.Coverage lastCoverage(TaskEntry task) {
@@ -303,8 +302,6 @@ final class TaskRoot {
 
     private void decide(FeedId feed, List<ControlMachine.Decision> decisions) {
         deciding.add(feed);
-        Clock clock = services.links().platform().clock();
-        long proposedAtMs = clock.monotonicMs();
         Runnable done = () -> {
             if (!decisions.isEmpty()) {
                 Milestone.DECIDED.passed(
@@ -318,12 +315,11 @@ final class TaskRoot {
         };
         Async.when(
                 control.loop(),
-                control.decide(decisions),
+                decisions.isEmpty() ? commits.prove() : commits.decide(decisions),
                 _ -> {
-                    interruptions.noteCommit(clock.monotonicMs() - proposedAtMs);
-                    justCommitted = true;
+                    justProven = true;
                     done.run();
-                    justCommitted = false;
+                    justProven = false;
                 },
                 _ -> control.loop().schedule(RETRY_DELAY_MS, done));
     }

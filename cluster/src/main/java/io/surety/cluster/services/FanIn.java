@@ -69,12 +69,18 @@ public final class FanIn {
         return storedRows;
     }
 
-    /** New rows are awaited at the first replica, which makes them before the others do. */
+    /** New rows are awaited at the first replica, which makes them before the others do, and at this node's own, which costs no traffic. */
     private CompletableFuture<Span> nextRows(PartitionPoll.Topic topic, PartitionPoll.Ask ask) {
         PartitionCalls.RowsRequest request = requestOf(topic, ask);
-        return links.rpc()
+        CompletableFuture<Span> rows = links.rpc()
                 .askInTurn(control.replicas(request.blocks()), topic.patienceMs(), PartitionCalls.NEXT_ROWS, request)
                 .thenApply(Answer::value);
+        if (control.map().computingOf(request.blocks()).indexOf(links.self()) > 0) {
+            var _ = links.rpc()
+                    .call(links.self(), PartitionCalls.NEXT_ROWS, request)
+                    .thenAccept(rows::complete);
+        }
+        return rows;
     }
 
     private CompletableFuture<PartitionCalls.RowsReached> rowsReached(

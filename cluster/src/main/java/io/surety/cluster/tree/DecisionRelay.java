@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Carries globals and headers down the tree. At each node, equal reads become one read from the combiner above. */
 public final class DecisionRelay {
+    /** How long after a slide's close its globals have normally come, even in a large cluster. */
+    private static final long GLOBALS_DUE_MS = 80;
+
     /** What is wanted, by way of at most {@code relays} more nodes. That falls at each hop, so no read waits for itself. */
     private record Read(FeedId feed, long after, long through, long patienceMs, int relays) {}
 
@@ -98,12 +101,15 @@ public final class DecisionRelay {
                 ? List.of()
                 : stream.map(found -> tree.pathTo(found, hash)).orElse(List.of());
         int level = Math.min(read.relays, path.size()) - 1;
+        long patienceMs = stream.map(found ->
+                        Math.min(read.patienceMs, control.patienceMs(found.id(), read.after + 1, GLOBALS_DUE_MS)))
+                .orElse(read.patienceMs);
         if (level < 0) {
-            return reader.read(read.feed, read.after, read.through, read.patienceMs);
+            return reader.read(read.feed, read.after, read.through, patienceMs);
         }
         Request upward = new Request(new Read(read.feed, read.after, read.through, read.patienceMs, level), hash);
         List<String> relays = map.replicasOf(
                 FeedId.blocks(stream.orElseThrow().id(), path.get(level).middle()));
-        return links.rpc().askAnyOrSelf(relays, read.patienceMs, RELAY, upward);
+        return links.rpc().askAnyOrSelf(relays, patienceMs, RELAY, upward);
     }
 }

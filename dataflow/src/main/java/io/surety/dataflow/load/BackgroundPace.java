@@ -93,7 +93,7 @@ public final class BackgroundPace {
     }
 
     /** Lengthens a rest that would end while results are being made. */
-    long outsideQuiet(long restMs) {
+    public long outsideQuiet(long restMs) {
         long closeMs = closeAtMs;
         if (closeMs == Long.MIN_VALUE) {
             return restMs;
