@@ -32,6 +32,10 @@ final class ValueIndex {
 
     private long sharedThrough;
 
+    private long periodBytes;
+    private int losses;
+    private Set<String> lastUsed = Set.of();
+
     ValueIndex(Disk disk, String directory, long windowSeconds, int runEntries) {
         this.disk = disk;
         this.directory = directory;
@@ -60,6 +64,7 @@ final class ValueIndex {
             files.values().forEach(IndexFile::close);
             files.clear();
             periods.clear();
+            periodBytes = 0;
             workspace = new Workspace();
         }
         if (parent != null) {
@@ -91,13 +96,15 @@ final class ValueIndex {
                 .removeIf(period -> readers.stream()
                         .noneMatch(reader ->
                                 period.through > reader.after() && period.after < reader.after() + windowSeconds));
+        periodBytes = periods.values().stream().mapToLong(Period::heapBytes).sum();
         Set<String> used = new TreeSet<>();
         for (IndexReader reader : readers) {
             for (long file = fileOf(reader.after() + 1); file <= fileOf(reader.after() + windowSeconds); file++) {
                 used.add(Long.toString(file));
             }
         }
-        Set<String> unused = new TreeSet<>(disk.list(directory));
+        Set<String> unused = new TreeSet<>(used.equals(lastUsed) ? List.of() : disk.list(directory));
+        lastUsed = used;
         unused.addAll(files.keySet());
         unused.removeAll(used);
         for (String name : unused) {
@@ -111,11 +118,23 @@ final class ValueIndex {
 
     /** Each reader's share of the heap. */
     long sharedBytes() {
-        long bytes = workspace.heapBytes();
-        for (Period period : periods.values()) {
-            bytes += period.heapBytes();
+        return (workspace.heapBytes() + periodBytes) / Math.max(1, readers.size());
+    }
+
+    void periodGrew(long bytes) {
+        periodBytes += bytes;
+    }
+
+    /** Rises whenever a layer is dropped. */
+    int losses() {
+        return parent == null ? losses : parent.losses();
+    }
+
+    void lostLayer() {
+        losses++;
+        if (parent != null) {
+            parent.lostLayer();
         }
-        return bytes / Math.max(1, readers.size());
     }
 
     void write(ByteWriter out) {
