@@ -176,8 +176,9 @@ final class Proposer {
         int batches = bytes > 0 ? 1 : 0;
         entriesInFlight++;
         batchesInFlight += batches;
+        byte[] encoded = entry.encode(bytes);
         loop.when(
-                group.propose(entry.encode(bytes)),
+                onlyAddsReadings(entry) ? group.proposeQuietly(encoded) : group.propose(encoded),
                 results -> settle(batches, () -> {
                     List<Object> byCommand = ((PartitionMachine.Results) results).byCommand();
                     for (int i = 0; i < merged.size(); i++) {
@@ -189,6 +190,17 @@ final class Proposer {
 
     void refusedForRoom() {
         context.refusedForRoom();
+    }
+
+    /** No result waits for followers to apply such an entry. */
+    private boolean onlyAddsReadings(Entry entry) {
+        for (Command command : entry.commands()) {
+            if (!(command instanceof Command.Ingest)) {
+                return false;
+            }
+        }
+        return entry.clockMs() != Long.MIN_VALUE
+                && machine.closableThrough(entry.clockMs()) <= machine.store().closedThrough();
     }
 
     Room room() {
