@@ -108,7 +108,7 @@ final class Lane {
 
     private long caughtUpNs;
     private long nextNoticeNs;
-    private long nextBatchNs;
+    private long nextBatchNs; private int ticksABatch = 1;
     private long backoffNs;
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
@@ -180,11 +180,13 @@ final class Lane {
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */
     private long nextTickNs(long nowNs) {
-        long intervalNs = Waits.toNanos(options.batchInterval());
+        long intervalNs = Waits.toNanos(options.batchInterval()) * ticksABatch;
         return intervalNs == 0 ? nowNs : nowNs - nowNs % intervalNs + intervalNs;
     }
 
-    private void setWindow(long rows) {
+    void setTicksABatch(int ticks) { ticksABatch = ticks; }
+
+ private void setWindow(long rows) {
         windowRows = rows;
         outbox.mergeUpTo(partition, rows / BATCHES_A_WINDOW);
     }

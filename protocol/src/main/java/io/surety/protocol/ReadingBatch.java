@@ -92,7 +92,7 @@ public final class ReadingBatch {
 
     /** The time of its latest row, or Long.MIN_VALUE. */
     public long latestMs() {
-        return Arrays.stream(longs(schema.timeColumn()), 0, size).max().orElse(Long.MIN_VALUE);
+        long[] timesMs = longs(schema.timeColumn()); long latestMs = Long.MIN_VALUE; for (int row = 0; row < size; row++) { latestMs = Math.max(latestMs, timesMs[row]); } return latestMs;
     }
 
     /** The slides of its rows, each once. */
@@ -137,7 +137,22 @@ public final class ReadingBatch {
         }
     }
 
-    /** Sets a column's row i to row {@code rows[i]} of a column of another batch. Neither may be a table's. */
+    /** Adds copies of the rows that {@code rows[first, first + count)} name, a column at a time. */
+ public void addRows(ReadingBatch from, int[] rows, int first, int count) {
+   if (size + count > capacity) { grow(Math.max(size + count, Math.multiplyExact(capacity, 2))); }
+   for (int column = 0; column < isText.length; column++) {
+     for (int index = 0; isText[column] && index < count; index++) { strings[column][size + index] = from.strings[column][rows[first + index]]; }
+     if (hasLongs(column)) { gather(from.longs[column], rows, first, count, longs[column], size); }
+   }
+   if (schema.ofTable()) { gather(from.nulls, rows, first, count, nulls, size); }
+   size += count;
+ }
+
+ private static void gather(long[] from, int[] rows, int first, int count, long[] to, int at) {
+   for (int index = 0; index < count; index++) { to[at + index] = from[rows[first + index]]; }
+ }
+
+ /** Sets a column's row i to row {@code rows[i]} of a column of another batch. Neither may be a table's. */
     public void fillColumn(int column, ReadingBatch from, int fromColumn, int[] rows) {
         if (isText[column]) {
             for (int row = 0; row < size; row++) {
@@ -275,22 +290,7 @@ public final class ReadingBatch {
     /** A copy of some rows. */
     public ReadingBatch select(int[] rows) {
         ReadingBatch selected = new ReadingBatch(schema, rows.length);
-        selected.size = rows.length;
-        for (int column = 0; column < isText.length; column++) {
-            if (isText[column]) {
-                String[] from = strings[column];
-                Arrays.setAll(selected.strings[column], i -> from[rows[i]]);
-            }
-            if (hasLongs(column)) {
-                long[] from = longs[column];
-                long[] to = selected.longs[column];
-                for (int i = 0; i < rows.length; i++) {
-                    to[i] = from[rows[i]];
-                }
-            }
-        }
-        Arrays.setAll(selected.nulls, i -> nulls[rows[i]]);
-        return selected;
+        selected.addRows(this, rows, 0, rows.length); return selected;
     }
 
     /** A copy with its rows in the order of time and sequence. */

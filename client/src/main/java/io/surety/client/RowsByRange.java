@@ -1,0 +1,41 @@
+package io.surety.client;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
+
+/** A batch's row numbers, sorted by the range of keys that each falls in, and otherwise in order. */
+final class RowsByRange {
+    private final int[] rangeOfRow;
+    private final int[] rows;
+    private final int[] ends;
+
+    RowsByRange(ReadingBatch batch, Routing routing, int ranges) {
+        rangeOfRow = new int[batch.size()];
+        rows = new int[batch.size()];
+        ends = new int[ranges];
+        for (int row = 0; row < rows.length; row++) {
+            rangeOfRow[row] = routing.rangeOf(batch.hashOf(row));
+            ends[rangeOfRow[row]]++;
+        }
+        for (int range = 0, start = 0; range < ends.length; range++) {
+            start += ends[range];
+            ends[range] = start - ends[range];
+        }
+        for (int row = 0; row < rows.length; row++) {
+            rows[ends[rangeOfRow[row]]++] = row;
+        }
+    }
+
+    int[] rows() {
+        return rows;
+    }
+
+    int rangeAt(int index) {
+        return rangeOfRow[rows[index]];
+    }
+
+    /** The index that follows a range's rows. */
+    int endOf(int range) {
+        return ends[range];
+    }
+}
