@@ -25,6 +25,7 @@ import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
+import io.surety.dataflow.load.BatchQueue;
 import io.surety.mesh.Async;
 import io.surety.mesh.Formation;
 import io.surety.mesh.Messenger;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements Gateway {
     private final Platform platform;
     private final Loop loop;
+
+    /** However many are sent, only one at a time waits ahead of the peers' pings. */
+    private final BatchQueue batches;
+
     private final Messenger messenger;
     private final Formation formation;
     private final NodeSettings settings;
@@ -55,6 +60,7 @@ public final class Node implements Gateway {
     private Node(Platform platform, NodeSettings settings) {
         this.platform = platform;
         this.loop = platform.mainLoop();
+        this.batches = new BatchQueue("node " + settings.address().id(), loop, platform.clock());
         this.messenger = new Messenger(platform, settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
@@ -168,7 +174,7 @@ public final class Node implements Gateway {
 
     @Override
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
-        return serve(requests -> requests.ingest(streamId, partition, batch, waited));
+        return batches.call(() -> member().requests().ingest(streamId, partition, batch, waited));
     }
 
     @Override

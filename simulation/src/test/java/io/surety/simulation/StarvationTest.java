@@ -2,12 +2,10 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.protocol.SuretyException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload must not feed itself: loops that kept up before a spell of starvation keep up again after it. */
 class StarvationTest {
@@ -18,9 +16,6 @@ class StarvationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "clients' calls queue ahead of pings, so refusing enough of them keeps a node cut off",
-            withExceptions = {SuretyException.class, AssertionError.class})
     void andDoesSoHoweverManySendsAreBeingRepeated() {
         assertRecovers(3, 700, 10_000, 200_000);
     }

@@ -29,6 +29,9 @@ public final class Feed {
     private static final int MAX_WHOLE_VALUE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
     private static final int SCRUB_BYTES = 128 << 10;
 
+    /** A feed is scrubbed at every visit once it is so many times that large, and a smaller one in proportion. */
+    private static final int VISITS_A_SCRUBBING = 2_000;
+
     /** The local operator that writes a feed, and those that read it from the disk. */
     public interface Owner {
         /** Slides up to this one will not be written here again, so any that are missing must be copied. */
@@ -64,6 +67,7 @@ public final class Feed {
     private long comparedThrough = Long.MIN_VALUE;
     private long comparePatienceMs = WAIT_MS;
 
+    private long scrubDueBytes;
     private boolean repairing;
     private boolean growing = true;
     private boolean deleted;
@@ -301,11 +305,17 @@ public final class Feed {
         return forced;
     }
 
-    void maintain() {
+    /** @param leastScrubBytes its share of what the node scrubs, however small its feeds are */
+    void maintain(int leastScrubBytes) {
         Mark mark = store.mark(id);
         if (!deleted && mark != null) {
             log().dropThrough(Math.clamp(owner.keepAfter(), mark.floor() - MAX_HOLD_SLIDES, mark.floor()));
-            log().scrub(SCRUB_BYTES);
+            long bytes = log().diskBytes();
+            scrubDueBytes += Math.max(leastScrubBytes, bytes / VISITS_A_SCRUBBING);
+            if (scrubDueBytes >= Math.min(bytes, SCRUB_BYTES)) {
+                scrubDueBytes = 0;
+                log().scrub(SCRUB_BYTES);
+            }
             repair();
         }
     }

@@ -2,7 +2,9 @@ package io.surety.dataflow.feed;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Names one edge of the dataflow: a sequence of immutable per-slide values that every replica would compute alike.
@@ -12,6 +14,9 @@ import java.util.Locale;
  */
 public record FeedId(Kind kind, long owner, int part) {
     private static final Kind[] KINDS = Kind.values();
+    private static final List<String> PREFIXES = Stream.of(KINDS)
+            .map(kind -> kind.name().toLowerCase(Locale.ROOT) + "-")
+            .toList();
 
     /** What a feed carries. */
     public enum Kind {
@@ -59,7 +64,7 @@ public record FeedId(Kind kind, long owner, int part) {
     }
 
     private static String prefixOf(Kind kind) {
-        return kind.name().toLowerCase(Locale.ROOT) + "-";
+        return PREFIXES.get(kind.ordinal());
     }
 
     /** The name that all parts share, and with it their {@link Mark}. */

@@ -27,6 +27,12 @@ public final class FeedStore {
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
 
+    /** Where there are more feeds than this, they take turns. */
+    private static final int FEEDS_A_PERIOD = 64;
+
+    private static final int MOST_PERIODS_A_TURN = 8;
+    private static final int LEAST_SCRUB_BYTES = 256 << 10;
+
     /** An asker turns to another replica soon after this, so a later reply would be wasted. */
     private static final long MAX_COPY_BACKLOG_MS = 1_000;
 
@@ -40,6 +46,7 @@ public final class FeedStore {
     private final FeedReader reader;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
+    private int periods;
 
     public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits, BackgroundPace pace) {
         this.pace = pace;
@@ -208,11 +215,14 @@ public final class FeedStore {
     }
 
     private void maintain() {
+        int count = Math.max(1, feeds.size());
+        int turns = Math.min(MOST_PERIODS_A_TURN, Math.ceilDiv(count, FEEDS_A_PERIOD));
+        int turn = Math.floorMod(periods++, turns);
         new TreeMap<>(feeds).forEach((name, feed) -> {
-            if (awaitingMaintenance.add(name)) {
+            if (Math.floorMod(name.hashCode(), turns) == turn && awaitingMaintenance.add(name)) {
                 feed.upkeep().execute(() -> {
                     awaitingMaintenance.remove(name);
-                    feed.maintain();
+                    feed.maintain(LEAST_SCRUB_BYTES * turns / count);
                 });
             }
         });
