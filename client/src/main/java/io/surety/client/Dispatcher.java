@@ -22,11 +22,11 @@ final class Dispatcher {
     private static final long URGENT_REFRESH_NS = Duration.ofMillis(100).toNanos();
 
     /** A small batch costs a node as much as thousands of rows. So where it leads more partitions than this, each is sent fewer. */
- private static final int BATCHES_A_TICK_AND_NODE = 6;
+    private static final int BATCHES_A_TICK_AND_NODE = 6;
 
- private static final int MOST_TICKS_A_BATCH = 6;
+    private static final int MOST_TICKS_A_BATCH = 6;
 
- private final String stream;
+    private final String stream;
     private final long streamId;
     private final Outbox outbox;
     private final Horizon horizon;
@@ -132,7 +132,13 @@ final class Dispatcher {
                 lane.succeed(lanes.values());
                 lanes.put(target.number(), lane);
             }
-            Lane current = Objects.requireNonNull(lanes.get(target.number())); current.setTicksABatch(Math.min(MOST_TICKS_A_BATCH, Math.ceilDiv(route.partitionCount(), BATCHES_A_TICK_AND_NODE * Math.max(1, route.nodes().size())))); current.follow(target.leader());
+            Lane current = Objects.requireNonNull(lanes.get(target.number()));
+            current.setTicksABatch(Math.min(
+                    MOST_TICKS_A_BATCH,
+                    Math.ceilDiv(
+                            route.partitionCount(),
+                            BATCHES_A_TICK_AND_NODE * Math.max(1, route.nodes().size()))));
+            current.follow(target.leader());
         }
     }
 }

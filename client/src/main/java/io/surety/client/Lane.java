@@ -108,7 +108,8 @@ final class Lane {
 
     private long caughtUpNs;
     private long nextNoticeNs;
-    private long nextBatchNs; private int ticksABatch = 1;
+    private long nextBatchNs;
+    private int ticksABatch = 1;
     private long backoffNs;
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
@@ -184,9 +185,11 @@ final class Lane {
         return intervalNs == 0 ? nowNs : nowNs - nowNs % intervalNs + intervalNs;
     }
 
-    void setTicksABatch(int ticks) { ticksABatch = ticks; }
+    void setTicksABatch(int ticks) {
+        ticksABatch = ticks;
+    }
 
- private void setWindow(long rows) {
+    private void setWindow(long rows) {
         windowRows = rows;
         outbox.mergeUpTo(partition, rows / BATCHES_A_WINDOW);
     }

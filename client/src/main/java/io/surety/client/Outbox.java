@@ -34,25 +34,27 @@ final class Outbox {
 
     private record Layout(Routing routing, List<Backlog> byRange) {}
 
- /** A partition's unsent batches. */
- private static final class Backlog {
-   final int partition;
-   final ArrayDeque<MergedBatch> batches = new ArrayDeque<>();
+    /** A partition's unsent batches. */
+    private static final class Backlog {
+        final int partition;
+        final ArrayDeque<MergedBatch> batches = new ArrayDeque<>();
 
-   /** The size at which a batch takes no further send. */
-   int fullRows = PROMPT_ROWS;
+        /** The size at which a batch takes no further send. */
+        int fullRows = PROMPT_ROWS;
 
-   int lastTakenRows;
+        int lastTakenRows;
 
-   Backlog(int partition) { this.partition = partition; }
- }
+        Backlog(int partition) {
+            this.partition = partition;
+        }
+    }
 
- private final StreamSchema schema;
+    private final StreamSchema schema;
     private final Callbacks callbacks;
     private final int maxBatchRows;
 
- /** For how many rows that have yet to come all partitions together may make room. */
- private final long spareRows;
+    /** For how many rows that have yet to come all partitions together may make room. */
+    private final long spareRows;
 
     private final SendRoom room;
     /** By partition number. */
@@ -62,8 +64,6 @@ final class Outbox {
     /** The partitions that have had a batch queued since the dispatcher last asked. */
     private final Set<Integer> stirred = new LinkedHashSet<>();
 
-    
-
     private volatile Layout layout;
     private boolean closed;
 
@@ -71,17 +71,20 @@ final class Outbox {
         this.schema = route.schema();
         this.callbacks = callbacks;
         this.maxBatchRows = Frame.maxRows(schema);
-        this.spareRows = options.maxPendingBytes() / 4 / MergedBatch.leastBytes(schema, 1); this.room = new SendRoom(options.maxPendingBytes(), callbacks);
+        this.spareRows = options.maxPendingBytes() / 4 / MergedBatch.leastBytes(schema, 1);
+        this.room = new SendRoom(options.maxPendingBytes(), callbacks);
         this.layout = layoutOf(route);
     }
 
     /** Sends later rows by a new route. Those that are queued keep their partitions. */
-    synchronized void reroute(StreamRoute route) { layout = layoutOf(route);
+    synchronized void reroute(StreamRoute route) {
+        layout = layoutOf(route);
     }
 
     /** Lets a partition's backlog gather in batches of about so many rows. */
     synchronized void mergeUpTo(int partition, long rows) {
-        backlogOf(partition).fullRows = Math.clamp(rows, PROMPT_ROWS, MOST_FULL_ROWS); }
+        backlogOf(partition).fullRows = Math.clamp(rows, PROMPT_ROWS, MOST_FULL_ROWS);
+    }
 
     synchronized boolean hasUnsent(int partition) {
         return !queueOf(partition).isEmpty();
@@ -93,58 +96,78 @@ final class Outbox {
         return taken;
     }
 
-    private Layout layoutOf(StreamRoute route) { return new Layout(route.routing(), route.partitions().stream().map(target -> backlogOf(target.number())).toList()); }
+    private Layout layoutOf(StreamRoute route) {
+        return new Layout(
+                route.routing(),
+                route.partitions().stream()
+                        .map(target -> backlogOf(target.number()))
+                        .toList());
+    }
 
- private Backlog backlogOf(int partition) { return unsent.computeIfAbsent(partition, Backlog::new); }
+    private Backlog backlogOf(int partition) {
+        return unsent.computeIfAbsent(partition, Backlog::new);
+    }
 
- private ArrayDeque<MergedBatch> queueOf(int partition) { return backlogOf(partition).batches; }
+    private ArrayDeque<MergedBatch> queueOf(int partition) {
+        return backlogOf(partition).batches;
+    }
 
- CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
-   // Senders hash their rows side by side, before they take the lock.
-   Layout seen = layout;
-   return add(batch, seen, sort(batch, seen), wakeDispatcher);
- }
+    CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
+        // Senders hash their rows side by side, before they take the lock.
+        Layout seen = layout;
+        return add(batch, seen, sort(batch, seen), wakeDispatcher);
+    }
 
- private static RowsByRange sort(ReadingBatch batch, Layout by) { return new RowsByRange(batch, by.routing, by.byRange.size()); }
+    private static RowsByRange sort(ReadingBatch batch, Layout by) {
+        return new RowsByRange(batch, by.routing, by.byRange.size());
+    }
 
- private synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Layout seen, RowsByRange presorted, Runnable wakeDispatcher) {
- awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
+    private synchronized CompletableFuture<Verdicts> add(
+            ReadingBatch batch, Layout seen, RowsByRange presorted, Runnable wakeDispatcher) {
+        awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
             send.answered(0);
         }
         RowsByRange sorted = seen.equals(layout) ? presorted : sort(batch, layout);
- for (int index = 0; index < batch.size(); ) {
-   int range = sorted.rangeAt(index);
-   Backlog backlog = layout.byRange.get(range);
-   int wanted = sorted.endOf(range) - index;
-   MergedBatch last = openBatch(backlog, send, wanted);
-   int count = Math.min(wanted, maxBatchRows - last.size());
-   long heldBytes = last.heapBytes();
-   last.add(send, batch, sorted.rows(), index, count);
-   room.take(last.heapBytes() - heldBytes);
-   if (last.size() == maxBatchRows) { last.seal(); }
-   index += count;
- }
- if (batch.size() >= PROMPT_ROWS) {
+        for (int index = 0; index < batch.size(); ) {
+            int range = sorted.rangeAt(index);
+            Backlog backlog = layout.byRange.get(range);
+            int wanted = sorted.endOf(range) - index;
+            MergedBatch last = openBatch(backlog, send, wanted);
+            int count = Math.min(wanted, maxBatchRows - last.size());
+            long heldBytes = last.heapBytes();
+            last.add(send, batch, sorted.rows(), index, count);
+            room.take(last.heapBytes() - heldBytes);
+            if (last.size() == maxBatchRows) {
+                last.seal();
+            }
+            index += count;
+        }
+        if (batch.size() >= PROMPT_ROWS) {
             wakeDispatcher.run();
         }
         return send.future;
     }
 
     private MergedBatch openBatch(Backlog backlog, Send send, int rows) {
-   MergedBatch last = backlog.batches.peekLast();
-   if (last != null && !last.sealed() && last.size() < backlog.fullRows) { return last; }
-   // Growing would copy every row again, but room that is never filled counts against the bound.
-   long likelyRows = Math.min(backlog.lastTakenRows * 5L / 4, spareRows / unsent.size());
-   MergedBatch fresh = new MergedBatch(schema, 64 + Math.clamp(likelyRows, Math.min(rows, maxBatchRows), maxBatchRows), last != null && last.endsWith(send));
-   room.take(fresh.heapBytes());
-   backlog.batches.add(fresh);
-   unanswered.add(fresh);
-   stirred.add(backlog.partition);
-   return fresh;
- }
+        MergedBatch last = backlog.batches.peekLast();
+        if (last != null && !last.sealed() && last.size() < backlog.fullRows) {
+            return last;
+        }
+        // Growing would copy every row again, but room that is never filled counts against the bound.
+        long likelyRows = Math.min(backlog.lastTakenRows * 5L / 4, spareRows / unsent.size());
+        MergedBatch fresh = new MergedBatch(
+                schema,
+                64 + Math.clamp(likelyRows, Math.min(rows, maxBatchRows), maxBatchRows),
+                last != null && last.endsWith(send));
+        room.take(fresh.heapBytes());
+        backlog.batches.add(fresh);
+        unanswered.add(fresh);
+        stirred.add(backlog.partition);
+        return fresh;
+    }
 
     /**
      * Takes a partition's next batch, if it may leave now.
@@ -154,11 +177,18 @@ final class Outbox {
      */
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         Backlog backlog = backlogOf(partition);
- MergedBatch next = backlog.batches.peek();
- // Whoever sends so much at once may be waiting for its verdicts. Small sends that add up can wait for the tick.
- if (next == null || !(due || next.sealed() || next.size() >= backlog.fullRows || (idle && next.lastSendsRows() >= PROMPT_ROWS)) || (next.continuation && !idle)) { return null; }
- backlog.lastTakenRows = next.size();
- return backlog.batches.poll();
+        MergedBatch next = backlog.batches.peek();
+        // Whoever sends so much at once may be waiting for its verdicts. Small sends that add up can wait for the tick.
+        if (next == null
+                || !(due
+                        || next.sealed()
+                        || next.size() >= backlog.fullRows
+                        || (idle && next.lastSendsRows() >= PROMPT_ROWS))
+                || (next.continuation && !idle)) {
+            return null;
+        }
+        backlog.lastTakenRows = next.size();
+        return backlog.batches.poll();
     }
 
     /** The bytes to send for a batch that has been taken. They are kept for resending, and so count too. */

@@ -3,21 +3,27 @@ package io.surety.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 class CommitNoticeTest {
     @Test
     void followersApplyACommandAsSoonAsTheLeader() {
-        assertThat(longestFollowerLagMs()).isLessThan(10);
+        assertThat(longestFollowerLagMs(Group::propose)).isLessThan(10);
     }
 
-    private static long longestFollowerLagMs() {
+    @Test
+    void andAQuietOneWithinATick() {
+        assertThat(longestFollowerLagMs(Group::proposeQuietly)).isBetween(10L, 50L);
+    }
+
+    private static long longestFollowerLagMs(BiFunction<Group<Long>, byte[], CompletableFuture<Long>> propose) {
         TestCluster cluster = new TestCluster(1).found();
         cluster.stopClient();
         long longestMs = 0;
         for (int command = 0; command < 20; command++) {
             CompletableFuture<Long> count =
-                    cluster.node(cluster.leader()).group().propose(new byte[8]);
+                    propose.apply(cluster.node(cluster.leader()).group(), new byte[8]);
             long lagMs = 0;
             while (lagMs < 1000
                     && cluster.running().stream().anyMatch(node -> node.chain().count < count.getNow(Long.MAX_VALUE))) {

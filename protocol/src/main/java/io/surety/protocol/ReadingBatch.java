@@ -92,7 +92,12 @@ public final class ReadingBatch {
 
     /** The time of its latest row, or Long.MIN_VALUE. */
     public long latestMs() {
-        long[] timesMs = longs(schema.timeColumn()); long latestMs = Long.MIN_VALUE; for (int row = 0; row < size; row++) { latestMs = Math.max(latestMs, timesMs[row]); } return latestMs;
+        long[] timesMs = longs(schema.timeColumn());
+        long latestMs = Long.MIN_VALUE;
+        for (int row = 0; row < size; row++) {
+            latestMs = Math.max(latestMs, timesMs[row]);
+        }
+        return latestMs;
     }
 
     /** The slides of its rows, each once. */
@@ -138,21 +143,31 @@ public final class ReadingBatch {
     }
 
     /** Adds copies of the rows that {@code rows[first, first + count)} name, a column at a time. */
- public void addRows(ReadingBatch from, int[] rows, int first, int count) {
-   if (size + count > capacity) { grow(Math.max(size + count, Math.multiplyExact(capacity, 2))); }
-   for (int column = 0; column < isText.length; column++) {
-     for (int index = 0; isText[column] && index < count; index++) { strings[column][size + index] = from.strings[column][rows[first + index]]; }
-     if (hasLongs(column)) { gather(from.longs[column], rows, first, count, longs[column], size); }
-   }
-   if (schema.ofTable()) { gather(from.nulls, rows, first, count, nulls, size); }
-   size += count;
- }
+    public void addRows(ReadingBatch from, int[] rows, int first, int count) {
+        if (size + count > capacity) {
+            grow(Math.max(size + count, Math.multiplyExact(capacity, 2)));
+        }
+        for (int column = 0; column < isText.length; column++) {
+            for (int index = 0; isText[column] && index < count; index++) {
+                strings[column][size + index] = from.strings[column][rows[first + index]];
+            }
+            if (hasLongs(column)) {
+                gather(from.longs[column], rows, first, count, longs[column], size);
+            }
+        }
+        if (schema.ofTable()) {
+            gather(from.nulls, rows, first, count, nulls, size);
+        }
+        size += count;
+    }
 
- private static void gather(long[] from, int[] rows, int first, int count, long[] to, int at) {
-   for (int index = 0; index < count; index++) { to[at + index] = from[rows[first + index]]; }
- }
+    private static void gather(long[] from, int[] rows, int first, int count, long[] to, int at) {
+        for (int index = 0; index < count; index++) {
+            to[at + index] = from[rows[first + index]];
+        }
+    }
 
- /** Sets a column's row i to row {@code rows[i]} of a column of another batch. Neither may be a table's. */
+    /** Sets a column's row i to row {@code rows[i]} of a column of another batch. Neither may be a table's. */
     public void fillColumn(int column, ReadingBatch from, int fromColumn, int[] rows) {
         if (isText[column]) {
             for (int row = 0; row < size; row++) {
@@ -290,7 +305,8 @@ public final class ReadingBatch {
     /** A copy of some rows. */
     public ReadingBatch select(int[] rows) {
         ReadingBatch selected = new ReadingBatch(schema, rows.length);
-        selected.addRows(this, rows, 0, rows.length); return selected;
+        selected.addRows(this, rows, 0, rows.length);
+        return selected;
     }
 
     /** A copy with its rows in the order of time and sequence. */

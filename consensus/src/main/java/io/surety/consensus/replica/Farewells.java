@@ -38,7 +38,7 @@ final class Farewells {
 
     /** The voter that was heard last is the likeliest to be alive. */
     void heardFrom(String node) {
-        if (!leaving && core.members().voters().contains(node)) {
+        if (!leaving && !node.equals(keeper) && core.members().voters().contains(node)) {
             keeper = node;
         }
     }

@@ -33,7 +33,8 @@ public final class HostPlatform implements Platform, AutoCloseable {
 
     private final Clock clock = new HostClock();
     private final Cpu cpu = new HostCpu();
-    private final HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final HeapBudget heap = new HeapBudget(heapBytes);
     private final RandomGenerator random = new SecureRandom();
     private final ExecutorService blockingCalls = Executors.newCachedThreadPool(threads("blocking"));
     private final Consumer<Throwable> halt;
@@ -131,7 +132,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
 
     @Override
     public long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return heapBytes;
     }
 
     @Override

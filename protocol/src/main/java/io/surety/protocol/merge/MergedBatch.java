@@ -78,33 +78,44 @@ public final class MergedBatch {
     }
 
     public void add(Send send, ReadingBatch from, int row) {
-   makeRoom(send, 1);
-   chargeTexts(from, row);
-   rowsInSend[size()] = row;
-   readings.addRow(from, row);
- }
+        makeRoom(send, 1);
+        chargeTexts(from, row);
+        rowsInSend[size()] = row;
+        readings.addRow(from, row);
+    }
 
- /** Adds the rows that {@code rows[first, first + count)} name. */
- public void add(Send send, ReadingBatch from, int[] rows, int first, int count) {
-   makeRoom(send, count);
-   for (int index = first; textColumns.length > 0 && index < first + count; index++) { chargeTexts(from, rows[index]); }
-   System.arraycopy(rows, first, rowsInSend, size(), count);
-   readings.addRows(from, rows, first, count);
- }
+    /** Adds the rows that {@code rows[first, first + count)} name. */
+    public void add(Send send, ReadingBatch from, int[] rows, int first, int count) {
+        makeRoom(send, count);
+        for (int index = first; textColumns.length > 0 && index < first + count; index++) {
+            chargeTexts(from, rows[index]);
+        }
+        System.arraycopy(rows, first, rowsInSend, size(), count);
+        readings.addRows(from, rows, first, count);
+    }
 
- /** How many of its rows are of the newest send. */
- public int lastSendsRows() { return size() - pieces.getLast().first(); }
+    /** How many of its rows are of the newest send. */
+    public int lastSendsRows() {
+        return size() - pieces.getLast().first();
+    }
 
- private void makeRoom(Send send, int count) {
-   if (!endsWith(send)) { pieces.add(new Piece(send, size())); otherBytes += PIECE_BYTES; }
-   if (size() + count > rowsInSend.length) { rowsInSend = Arrays.copyOf(rowsInSend, Math.max(size() + count, 2 * rowsInSend.length)); }
- }
+    private void makeRoom(Send send, int count) {
+        if (!endsWith(send)) {
+            pieces.add(new Piece(send, size()));
+            otherBytes += PIECE_BYTES;
+        }
+        if (size() + count > rowsInSend.length) {
+            rowsInSend = Arrays.copyOf(rowsInSend, Math.max(size() + count, 2 * rowsInSend.length));
+        }
+    }
 
- private void chargeTexts(ReadingBatch from, int row) {
-   for (int column : textColumns) { otherBytes += STRING_BYTES + (long) Character.BYTES * from.strings(column)[row].length(); }
- }
+    private void chargeTexts(ReadingBatch from, int row) {
+        for (int column : textColumns) {
+            otherBytes += STRING_BYTES + (long) Character.BYTES * from.strings(column)[row].length();
+        }
+    }
 
- public void complete(Verdicts verdicts) {
+    public void complete(Verdicts verdicts) {
         int piece = 0;
         for (Verdicts.Run run : verdicts.runs()) {
             for (int row = run.first(); row <= run.last(); row++) {
