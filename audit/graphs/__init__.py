@@ -1,0 +1,1 @@
+"""Random graphs of joins and tasks on real nodes, checked against a brute force."""
