@@ -31,6 +31,13 @@ The value counts if the JSON has one at that place, or if no field of the record
 A record that has both a moved value equal to its default and another field that needed one gets a dead letter, which names the setting. The cost is a second parse of such records, which that setting also spares. It was not timed.
 Binary formats cannot be checked, and the manual says so.
 
+A second independent test got a null saved as 0 in two more ways:
+
+- `Flatten` has no `replace.null.with.default`, and Connect ignores unknown settings. So a user who did as the letter said turned the check off, while the default was still put in. It now never counts as keeping nulls.
+- With the renames `load:percent,watts:load`, the record has a value at `load`, but another one. Comparing the two would still pass when both are 0. The settings name the renames, so such a place now proves nothing, and after `ExtractField` no place does.
+
+Transforms from other makers are believed if they are given the setting.
+
 ## Dead letters vanished
 
 A letter had its record's timestamp, so all 20 letters of a month-old history were deleted at the broker's next check.
@@ -43,4 +50,4 @@ At a rebalance Connect commits every partition if the task offers any, and the c
 Always committing by ourselves would end Connect's offset metrics. So the task lists the topics at each of Connect's commits, and if one is gone, or the list does not come, commits the rest itself and offers nothing.
 Its own commits, which prove ownership, had the same mistake: they now list the topics after a failure, so a deletion costs one second. A topic that is deleted in the milliseconds between the list and Connect's commit can still stall it.
 
-**Tests.** `SinkIT` has one for each, with a real broker and worker. `BacklogTest.aDeletedTopicIsLeftOutOfCommits` covers the task's own commits.
+**Tests.** `SinkIT` has one or more for each, with a real broker and worker. `BacklogTest.aDeletedTopicIsLeftOutOfCommits` covers the task's own commits.

@@ -1,7 +1,5 @@
 package io.surety.kafka;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -15,35 +13,21 @@ import tools.jackson.databind.node.MissingNode;
  * for a null unless told not to, and a task cannot see its worker's settings. So the record's own JSON decides.
  */
 final class Defaults {
-    private static final String SETTING = "replace.null.with.default";
-
     private final SinkRecord record;
-    private final boolean nullsAreKept;
+    private final Stages stages;
     private @Nullable JsonPointer unsent;
     private @Nullable JsonNode original;
     private boolean lacksNothing;
     private boolean inDoubt;
 
-    Defaults(SinkRecord record, boolean nullsAreKept) {
+    Defaults(SinkRecord record, Stages stages) {
         this.record = record;
-        this.nullsAreKept = nullsAreKept;
-    }
-
-    /** Whether a connector's settings tell its converter and every transform to leave nulls alone. */
-    static boolean nullsAreKept(Map<String, String> settings) {
-        Stream<String> transforms = Stream.of(
-                        settings.getOrDefault("transforms", "").split(",", -1))
-                .filter(name -> !name.isBlank())
-                .map(name -> "transforms." + name.strip());
-        // Connect ignores a connector's settings for a converter that it does not name.
-        return settings.containsKey("value.converter")
-                && Stream.concat(Stream.of("value.converter"), transforms)
-                        .allMatch(stage -> "false".equalsIgnoreCase(settings.get(stage + "." + SETTING)));
+        this.stages = stages;
     }
 
     /** For a field whose value equals its default. */
     boolean wasSent(JsonPointer field) {
-        if (nullsAreKept) {
+        if (stages.keepNulls()) {
             return true;
         }
         if (original == null) {
@@ -53,10 +37,11 @@ final class Defaults {
             // A transform may have moved or renamed the field, which matters only if some default was put in.
             lacksNothing = !whole.isContainer() || (hasSchema && !needsDefault(whole.path("schema"), original));
         }
-        boolean sent = lacksNothing || isPresent(original.at(field));
+        JsonNode there = stages.mayHaveMoved(field) ? MissingNode.getInstance() : original.at(field);
+        boolean sent = lacksNothing || isPresent(there);
         if (!sent) {
             unsent = field;
-            inDoubt |= original.at(field).isMissingNode();
+            inDoubt |= there.isMissingNode();
         }
         return sent;
     }
@@ -71,7 +56,9 @@ final class Defaults {
         return unsent == null
                 ? ""
                 : "; the record has no value at " + unsent + ", and a schema's default does not count. If a"
-                        + " transform moved it there, set " + SETTING + "=false for the converter and each transform";
+                        + " transform moved it there, set " + Stages.NULLS_SETTING
+                        + "=false for the converter and each transform."
+                        + " Flatten has no such setting, and needs a schema with no defaults";
     }
 
     private static JsonNode parse(byte @Nullable [] bytes) {

@@ -234,7 +234,7 @@ final class Delivery {
 
     private void read(int index, RecordText.Form form, Messages messages) {
         try {
-            Defaults defaults = new Defaults(records.get(index), form.nullsAreKept());
+            Defaults defaults = new Defaults(records.get(index), form.stages());
             Object value = records.get(index).value();
             RecordText text = value == null
                     ? Tombstone.rowOf(records.get(index), readings.schema())

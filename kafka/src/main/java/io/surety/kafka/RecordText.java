@@ -24,9 +24,8 @@ record RecordText(TextReader.Format format, byte[] bytes) {
      * What a connector's settings say of its values.
      *
      * @param format of those that are already text
-     * @param nullsAreKept whether no converter or transform puts a schema's default for a null
      */
-    record Form(TextReader.Format format, boolean nullsAreKept) {}
+    record Form(TextReader.Format format, Stages stages) {}
 
     static RecordText of(Object value, TextReader.Format format, Defaults defaults) {
         try {

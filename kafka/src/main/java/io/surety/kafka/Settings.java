@@ -42,11 +42,11 @@ final class Settings {
     private static final String RECORD_BYTES = "surety.record.bytes";
 
     private final AbstractConfig values;
-    private final boolean nullsAreKept;
+    private final Stages stages;
 
     Settings(ConfigDef definition, Map<String, String> given) {
         values = new AbstractConfig(definition, given, false);
-        nullsAreKept = Defaults.nullsAreKept(given);
+        stages = Stages.of(given);
     }
 
     static ConfigDef ofSink() {
@@ -135,8 +135,7 @@ final class Settings {
 
     RecordText.Form form() {
         return new RecordText.Form(
-                values.getString(FORMAT).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON,
-                nullsAreKept);
+                values.getString(FORMAT).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON, stages);
     }
 
     String task() {

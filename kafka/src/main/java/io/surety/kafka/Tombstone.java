@@ -52,7 +52,7 @@ final class Tombstone {
 
     /** Text is the key itself, unless it begins as a JSON object or string does. */
     private static JsonNode keyOf(SinkRecord record) {
-        RecordText key = RecordText.of(record.key(), TextReader.Format.NDJSON, new Defaults(record, true));
+        RecordText key = RecordText.of(record.key(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
         String text = new String(key.bytes(), UTF_8);
         try {
             return text.startsWith("{") || text.startsWith("\"")

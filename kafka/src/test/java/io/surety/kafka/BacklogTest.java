@@ -63,7 +63,7 @@ class BacklogTest {
             10_000,
             600_000);
     private static final TopicPartition PARTITION = new TopicPartition("readings", 0);
-    private static final RecordText.Form JSON = new RecordText.Form(TextReader.Format.NDJSON, false);
+    private static final RecordText.Form JSON = new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of()));
     private static final String GOOD = "{\"ts\":1,\"home\":7,\"load\":2.5}";
 
     private final List<ReadingBatch> batches = new CopyOnWriteArrayList<>();
@@ -144,7 +144,7 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, schema, new RecordText.Form(format, false), offsets, sender));
+        backlog.add(new Delivery(records, schema, new RecordText.Form(format, JSON.stages()), offsets, sender));
     }
 
     private void revoke(TopicPartition partition) {
@@ -626,7 +626,8 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, key, null, null, read++, 1500L, TimestampType.CREATE_TIME));
         }
 
-        backlog.add(new Delivery(records, schema, new RecordText.Form(TextReader.Format.CSV, false), offsets, sender));
+        backlog.add(new Delivery(
+                records, schema, new RecordText.Form(TextReader.Format.CSV, JSON.stages()), offsets, sender));
 
         ReadingBatch batch = batches.getLast();
         assertThat(batch.size()).isEqualTo(5);

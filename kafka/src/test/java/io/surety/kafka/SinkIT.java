@@ -123,6 +123,50 @@ class SinkIT {
     }
 
     @Test
+    void norIsOneThatFlattenPutsInThoughToldNotTo() throws Exception {
+        assertOnlyTheNullIsRefused(
+                "flattened",
+                "{'field': 'm', 'type': 'struct', 'fields': [WATTS]}",
+                "'m': {'watts': %s}",
+                Map.of(
+                        "value.converter.replace.null.with.default", "false",
+                        "transforms", "f,r",
+                        "transforms.f.type", "org.apache.kafka.connect.transforms.Flatten$Value",
+                        "transforms.f.replace.null.with.default", "false",
+                        "transforms.r.renames", "m.watts:load",
+                        "transforms.r.replace.null.with.default", "false"));
+    }
+
+    @Test
+    void norOneThatIsRenamedToWhereAnotherValueWas() throws Exception {
+        assertOnlyTheNullIsRefused(
+                "displaced",
+                "{'field': 'load', 'type': 'int64'}, WATTS",
+                "'load': 0, 'watts': %s",
+                Map.of("transforms", "r", "transforms.r.renames", "load:percent,watts:load"));
+    }
+
+    private static void assertOnlyTheNullIsRefused(
+            String name, String fields, String payload, Map<String, String> stages) throws Exception {
+        String value = ("{'schema': {'type': 'struct', 'fields': [{'field': 'ts', 'type': 'int64'},"
+                        + " {'field': 'home', 'type': 'int64'}, " + fields + "]},"
+                        + " 'payload': {'ts': 1800000000, 'home': %d, " + payload + "}}")
+                .replace("WATTS", "{'field': 'watts', 'type': 'int64', 'optional': true, 'default': 0}")
+                .replace('\'', '"');
+        List<String> values = List.of(value.formatted(1, null), value.formatted(2, 0), value.formatted(4, 41));
+        declare(name);
+        cluster.advanceClock(name, SECOND * 1000);
+        send(name, null, values);
+        Map<String, String> settings = new HashMap<>(stages);
+        settings.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+        settings.put("transforms.r.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
+        connect(name, settings);
+
+        assertThat(totalOnceCommitted(name, 3)).isEqualTo("[[2,6]]");
+        assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.getFirst());
+    }
+
+    @Test
     void aTableTakesTextsNullsAndDeletionsButNoValueInDoubt() throws Exception {
         String value = """
                 {"schema": {"type": "struct", "fields": [{"field": "since", "type": "double"}, {"field": "home", "type": "int64"},
