@@ -31,9 +31,10 @@ class Run:
         self._applied: dict[str, Relation] = {}
         self._readings: dict[str, list[list[Result]]] = defaultdict(list)
         self._failures: list[str] = []
+        self._held_keys = "silent" if seed % 2 else "all"
         self._partitions = dict.fromkeys(SOURCES, 1) | {"readings": 3, "homes": 2}
         for source, count in self._partitions.items():
-            self._apply(declaration(source, count))
+            self._apply(declaration(source, count, self._held_keys))
         self._grid = Grid(cluster.urls, seed, saved)
 
     def close(self) -> None:
@@ -109,7 +110,7 @@ class Run:
         source = self._random.choice([*SOURCES, "readings", "readings", "homes"])
         self._partitions[source] += 1
         _say(f"split {source}")
-        self._apply(declaration(source, self._partitions[source]))
+        self._apply(declaration(source, self._partitions[source], self._held_keys))
 
     def _apply(self, manifest: dict[str, Any]) -> bool:
         reply = self._ask("/v1/apply", json.dumps(manifest).encode())

@@ -17,7 +17,7 @@ FEEDERS = [f"f{number}" for number in range(6)]
 SOURCES = STREAMS | TABLES
 
 
-def declaration(source: str, partitions: int) -> dict[str, Any]:
+def declaration(source: str, partitions: int, held_keys: str) -> dict[str, Any]:
     columns = SOURCES[source]
     fields = {
         "columns": {"ts": "TIMESTAMP"} | {column: "VARCHAR" if column in TEXTS else "BIGINT" for column in columns},
@@ -27,7 +27,7 @@ def declaration(source: str, partitions: int) -> dict[str, Any]:
         "lateness": "3s",
         "partitions": partitions,
     }
-    outage = {"outage": {"below": 0.95, "lateness": "2m"}} if source == "readings" else {}
+    outage = {"outage": {"below": 0.95, "lateness": "2m", "keys": held_keys}} if source == "readings" else {}
     return {"streams" if source in STREAMS else "tables": {source: fields | outage}}
 
 
