@@ -309,6 +309,8 @@ final class Judge {
         if (cursor.mayBeRefused && refusals.hasRow(RefusedRows.digestOf(batch, row, keys, knownId))) {
             return Finding.SENT_BACK;
         }
+        // Deleting is the only way to make room in a table.
+        boolean mayExceed = table != null && batch.deletesKey(row) && table.takesExtraDeletion();
         if (cursor.room <= 0) {
             if (allowances.refuses(slide)) {
                 return Finding.OVER_RATE;
@@ -316,23 +318,31 @@ final class Judge {
             if (cutoffs.oldRules()) {
                 return Finding.DEFERRED;
             }
-            if (takenRoom() < cursor.mostOpenReadings) {
+            if (mayExceed || takenRoom() < cursor.mostOpenReadings) {
                 if (arrivalMs != Command.Ingest.AFTER_LOAN) {
                     loans.add(slide, arrivalMs);
                 }
                 return Finding.DEFERRED;
             }
         }
-        if (takenRoom() >= cursor.mostOpenReadings || (readings == null && store.openSlides() >= room.openSeconds())) {
+        boolean full = takenRoom() >= cursor.mostOpenReadings
+                || (readings == null && store.openSlides() >= room.openSeconds());
+        if (full && !mayExceed) {
             holds.turnedAway(slide, clockMs);
             return Finding.NO_ROOM;
         }
-        if (ownRoomIn(cursor) <= 0) {
+        full |= ownRoomIn(cursor) <= 0;
+        if (full && !mayExceed) {
             return Finding.NO_ROOM;
         }
-        int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
+        int id = knownId != HashKeyTable.ABSENT
+                ? knownId
+                : keys.add(batch, row, store.floor(), (mayExceed ? Room.MOST : room).keys());
         if (id == HashKeyTable.ABSENT) {
             return keys.size() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
+        }
+        if (table != null && mayExceed && (full || (id != knownId && keys.weight() > room.keys()))) {
+            table.noteExtraDeletion(slide);
         }
         SilentHold hold = knownId == HashKeyTable.ABSENT ? early.present() : null;
         if (hold != null) {
@@ -449,7 +459,7 @@ final class Judge {
     }
 
     private static long ownRoomIn(Cursor cursor) {
-        return cursor.mostOwnReadings - (cursor.readings == null ? 0 : cursor.readings.size());
+        return Math.max(0, cursor.mostOwnReadings - (cursor.readings == null ? 0 : cursor.readings.size()));
     }
 
     private long timeOf(int row) {

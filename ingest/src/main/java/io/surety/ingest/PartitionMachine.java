@@ -275,7 +275,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         store.raiseFloor(safeFloor(entry.floor()));
         if (table != null) {
-            table.follow(store.floor());
+            table.follow(store.floor(), entry.room().isCrowdedBy(judge.usedRoom()));
         }
         if (entry.version() >= Formats.FREED_KEYS) {
             store.keys().freeThrough(store.floor());

@@ -184,8 +184,10 @@ final class Submission {
                     desk.proposer.refusedForRoom();
                     fail(
                             ErrorCode.OVERLOADED,
-                            "holds as many keys, or readings of open seconds, as the heap allows;"
-                                    + " wait for seconds to close, or give the nodes more memory");
+                            machine.table() != null
+                                    ? "holds as much of the table as the heap allows; delete rows, wait for replaced ones to be forgotten, or give the nodes more memory"
+                                    : "holds as many keys, or readings of open seconds, as the heap allows;"
+                                            + " wait for seconds to close, or give the nodes more memory");
                 } else if (judged.rows().length == 0) {
                     goOnWith(List.of());
                 } else {

@@ -29,6 +29,11 @@ final class TableHistory {
     private static final int MOST_PAGES_IN_BASE = 16;
     private static final int BYTES_PER_PAGE = 128;
 
+    private static final int LEAST_EXTRA_DELETIONS = 1_024;
+
+    /** With their keys and open readings, they then add about an eighth to what the table counts as. */
+    private static final int BYTES_PER_EXTRA_DELETION = 768;
+
     /** Some rows of one bucket. */
     private record Page(int bucket, byte[] rows) {}
 
@@ -39,6 +44,11 @@ final class TableHistory {
     private final List<List<byte[]>> base = new ArrayList<>();
 
     private final BitSet toMerge = new BitSet();
+
+    /** By slide past the floor, the deletions that were saved although there was no room. */
+    private final TreeMap<Long, Integer> extraDeletions = new TreeMap<>();
+
+    private long allExtraDeletions;
     private long heapBytes;
     private int importedBuckets;
 
@@ -91,10 +101,26 @@ final class TableHistory {
                 file(slide, new Page(bucket, rows.select(some.toIntArray()).encode()))));
     }
 
+    boolean takesExtraDeletion() {
+        return allExtraDeletions < LEAST_EXTRA_DELETIONS + heapBytes / BYTES_PER_EXTRA_DELETION;
+    }
+
+    void noteExtraDeletion(long slide) {
+        noteExtraDeletions(slide, 1);
+    }
+
+    private void noteExtraDeletions(long slide, int count) {
+        extraDeletions.merge(slide, count, Integer::sum);
+        allExtraDeletions += count;
+    }
+
     /** Moves the rows up to the floor into the base, and drops the replaced ones of one bucket. */
-    void follow(long floor) {
+    void follow(long floor, boolean shortOfRoom) {
         while (!changes.isEmpty() && changes.firstKey() <= floor) {
-            changes.pollFirstEntry().getValue().forEach(this::addToBase);
+            changes.pollFirstEntry().getValue().forEach(page -> addToBase(page, shortOfRoom));
+        }
+        while (!extraDeletions.isEmpty() && extraDeletions.firstKey() <= floor) {
+            allExtraDeletions -= extraDeletions.pollFirstEntry().getValue();
         }
         int bucket = toMerge.nextSetBit(0);
         if (bucket >= 0) {
@@ -136,6 +162,8 @@ final class TableHistory {
         out.putVarint(changes.size());
         changes.forEach((slide, pages) -> Formats.writeList(
                 out.putSigned(slide), pages, page -> out.putVarint(page.bucket).putBytes(page.rows)));
+        out.putVarint(extraDeletions.size());
+        extraDeletions.forEach((slide, count) -> out.putSigned(slide).putVarint(count));
     }
 
     void restore(ByteReader in) {
@@ -150,6 +178,11 @@ final class TableHistory {
             Formats.readList(in, _ -> new Page(in.getCount(BUCKETS - 1), in.getBytes()))
                     .forEach(page -> file(slide, page));
         }
+        extraDeletions.clear();
+        allExtraDeletions = 0;
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            noteExtraDeletions(in.getSigned(), in.getCount(Integer.MAX_VALUE));
+        }
     }
 
     private void file(long slide, Page page) {
@@ -158,10 +191,10 @@ final class TableHistory {
     }
 
     /** A merge waits until it has enough to gain, so that each row is rewritten only a few times. */
-    private void addToBase(Page page) {
+    private void addToBase(Page page, boolean shortOfRoom) {
         List<byte[]> pages = base.get(page.bucket);
         pages.add(page.rows);
-        if (pages.size() > MOST_PAGES_IN_BASE || 2 * bytesOf(pages) > 3L * pages.getFirst().length) {
+        if (shortOfRoom || pages.size() > MOST_PAGES_IN_BASE || 2 * bytesOf(pages) > 3L * pages.getFirst().length) {
             toMerge.set(page.bucket);
         }
     }

@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -125,6 +126,36 @@ class TableTest {
             mostBytes = Math.max(mostBytes, partition.openBytes());
         }
         assertThat(partition.openBytes()).isPositive().isLessThan(mostBytes / 10);
+    }
+
+    @Test
+    void aFullTableTakesSomeDeletionsAndThenHasRoomAgain() {
+        table.floor = Long.MAX_VALUE;
+        table.send(homes(0, 3_000, "a long name ".repeat(20)));
+        advanceSeconds(400);
+        table.room =
+                new Room(0, (int) (table.partitions.getFirst().openBytes() / Room.bytesPerOpenReading(HOMES) * 9 / 10));
+        assertThatThrownBy(() -> table.send(homes(5_000, 5_001, "new"))).hasMessageContaining("delete rows");
+
+        assertThat(table.send(homes(0, 1_500, "")).runs()).allMatch(run -> run.verdict() == Verdict.SAVED);
+        var machine = table.groups.getFirst().machine;
+        machine.restore(table.host.await(machine.snapshot()));
+        assertThatThrownBy(() -> table.send(homes(1_500, 3_000, ""))).hasMessageContaining("delete rows");
+
+        advanceSeconds(400);
+        table.room = new Room(10_000, table.room.openReadings());
+        assertThat(table.send(homes(5_000, 5_001, "new")).of(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    private void advanceSeconds(int count) {
+        IntStream.range(0, count).forEach(_ -> table.advance(1_000));
+    }
+
+    /** Each is on a feeder of its own, unless that has no name. */
+    private ReadingBatch homes(int from, int to, String feeder) {
+        return batchOf(IntStream.range(from, to)
+                .mapToObj(home -> new Home(table.clockMs(), home, feeder.isEmpty() ? "" : feeder + home, null))
+                .toList());
     }
 
     private void sendSome(int count) {

@@ -8,6 +8,7 @@ import io.surety.query.graph.FlatRows;
 import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Partial;
 import io.surety.query.plan.Expression;
+import io.surety.storage.block.KeyOfRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;

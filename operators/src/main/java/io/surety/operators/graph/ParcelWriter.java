@@ -4,6 +4,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.block.KeyOfRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

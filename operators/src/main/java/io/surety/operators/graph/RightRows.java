@@ -3,6 +3,7 @@ package io.surety.operators.graph;
 import io.surety.protocol.ReadingBatch;
 import io.surety.query.graph.FlatRows;
 import io.surety.query.graph.Join;
+import io.surety.storage.block.KeyOfRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;

@@ -114,6 +114,11 @@ public final class StreamFields {
 
     private StreamSchema schema(Entry stream, StreamSchema.Kind kind) {
         readColumns(stream.get("columns"));
+        if (columns.stream().noneMatch(column -> column.type().equals(ColumnType.TIMESTAMP))
+                && !stream.get("time").isPresent()) {
+            throw stream.get("time")
+                    .error("is missing; every row has a time, so add a TIMESTAMP column and name it here");
+        }
         int time = role(stream.get("time"), ColumnType.TIMESTAMP);
         List<Integer> key = stream.get("key").items().stream()
                 .map(item -> role(item, ColumnType.BIGINT, ColumnType.VARCHAR))
@@ -147,7 +152,10 @@ public final class StreamFields {
                     || column.type().equals(ColumnType.TIMESTAMP)) {
                 throw columns.get(column.name())
                         .error("a column that is not the time or a key must be " + (schema.ofTable() ? "VARCHAR, " : "")
-                                + "BIGINT or DECIMAL(p,s)");
+                                + "BIGINT or DECIMAL(p,s)"
+                                + (column.type().equals(ColumnType.VARCHAR)
+                                        ? "; a text belongs in the key, or in a table"
+                                        : ""));
             }
         }
     }

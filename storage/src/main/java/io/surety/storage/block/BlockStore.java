@@ -10,6 +10,7 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -105,10 +106,14 @@ public final class BlockStore implements BlockSource {
 
     /** Adds every row to its open slide, with no check of identity. */
     public void addAll(ReadingBatch batch) {
-        for (int row = 0; row < batch.size(); row++) {
-            long timeMs = batch.longs(schema.timeColumn())[row];
-            SlideReadings readings = openOrStart(StreamSchema.slideOf(timeMs));
-            readings.add(noteKey(batch, row), batch, row);
+        IntArrayList starts = new KeyOfRows(schema.keyColumns()).startsOfRuns(batch);
+        long[] timesMs = batch.longs(schema.timeColumn());
+        for (int run = 1; run < starts.size(); run++) {
+            int id = noteKey(batch, starts.getInt(run - 1));
+            for (int row = starts.getInt(run - 1), end = starts.getInt(run); row < end; row++) {
+                keys.noteReading(id, timesMs[row], batch.sequenceOf(row));
+                openOrStart(StreamSchema.slideOf(timesMs[row])).add(id, batch, row);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-package io.surety.operators.graph;
+package io.surety.storage.block;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -7,20 +7,20 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Some columns of a batch, as a key. Neighbouring rows often have the same, and then need one lookup between them. */
-final class KeyOfRows {
+public final class KeyOfRows {
 
     private final int[] columns;
 
-    KeyOfRows(List<Integer> columns) {
+    public KeyOfRows(List<Integer> columns) {
         this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     }
 
-    static KeyOfRows routing(StreamSchema schema) {
+    public static KeyOfRows routing(StreamSchema schema) {
         return new KeyOfRows(schema.keyColumns().subList(0, 1));
     }
 
     /** For use in a map. */
-    Object of(ReadingBatch rows, int row) {
+    public Object of(ReadingBatch rows, int row) {
         Object[] key = new Object[columns.length];
         for (int index = 0; index < key.length; index++) {
             String[] texts = rows.strings(columns[index]);
@@ -30,7 +30,7 @@ final class KeyOfRows {
     }
 
     /** Each row whose key is not that of the row before, and then the batch's size. */
-    IntArrayList startsOfRuns(ReadingBatch rows) {
+    public IntArrayList startsOfRuns(ReadingBatch rows) {
         boolean[] differs = new boolean[rows.size()];
         for (int column : columns) {
             String[] texts = rows.strings(column);
