@@ -5,6 +5,7 @@ import io.surety.bench.cluster.LocalCluster;
 import io.surety.bench.cluster.StageMeter;
 import io.surety.client.ClusterApi;
 import io.surety.workload.Delivery;
+import io.surety.workload.Silence;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,6 +110,10 @@ public final class Benchmark {
         session.goLive();
         session.subscribeAsSet();
         long from = aligned(session, Session.nowSecond() + SETTLE_SECONDS);
+        Silence silence = settings.scenario() == Scenario.SILENCE ? new Silence(from, settings.seconds()) : null;
+        if (silence != null) {
+            session.add(silence);
+        }
         progress.accept("live; timing starts in " + (from - Session.nowSecond()) + " s");
         session.awaitResults(from - latenessSeconds - 1);
         WallClock.sleepUntil(from);
@@ -117,6 +122,9 @@ public final class Benchmark {
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
                 LocalCluster cluster = site.localCluster().orElseThrow();
+                if (silence != null) {
+                    WallClock.sleepUntil(from + silence.seconds() / 2);
+                }
                 faults.inflict(cluster, settings, progress);
             }
             if (settings.scenario() == Scenario.RECONNECT) {
@@ -129,6 +137,11 @@ public final class Benchmark {
                 SkewMeter skew = new SkewMeter(api);
                 skew.watch(from, settings.seconds(), progress);
                 skew.addTo(report);
+            }
+            if (silence != null) {
+                WallClock.sleepUntil(silence.drainedSecond());
+                session.awaitResults(silence.drainedSecond() + SETTLE_SECONDS);
+                WallClock.sleepUntil(Session.nowSecond() + SETTLE_SECONDS);
             }
             long until = aligned(
                     session,
@@ -148,6 +161,9 @@ public final class Benchmark {
             ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);
             figures.addDelays(latenessSeconds * 1000L, faults, report);
             figures.addLabels(report);
+            if (silence != null) {
+                figures.addSilence(silence, latenessSeconds * 1000L, report, progress);
+            }
             figures.slowest(latenessSeconds * 1000L).forEach(progress);
             return lastEnd;
         }

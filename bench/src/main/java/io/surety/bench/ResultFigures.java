@@ -1,13 +1,17 @@
 package io.surety.bench;
 
+import io.surety.bench.check.Answer;
 import io.surety.bench.check.TaskRecord;
+import io.surety.workload.Silence;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
@@ -64,6 +68,52 @@ record ResultFigures(Session session, long fromEnd, long lastEnd) {
             }
         }
         labels.addFigures(report);
+    }
+
+    /** Of the task that may withhold rows. */
+    void addSilence(Silence silence, long latenessMs, Report report, Consumer<String> progress) {
+        TaskRecord record = session.records().stream()
+                .filter(each -> each.task().minCoverage() < 1)
+                .findFirst()
+                .orElseThrow();
+        Subscriber subscriber = session.subscribers().stream()
+                .filter(each -> each.task().equals(record.task()))
+                .findFirst()
+                .orElseThrow();
+        Histogram delaysMs = new Histogram(3);
+        List<Answer.Label> labels = new ArrayList<>();
+        long lastFlawed = fromEnd;
+        for (long end = fromEnd; end <= lastEnd; end++) {
+            Answer.Label label = record.answer(end).label();
+            long delayMs = subscriber.delay(end, end * 1000 + latenessMs).toMillis();
+            labels.add(label);
+            delaysMs.recordValue(delayMs);
+            if (label.delayed()) {
+                progress.accept("late: " + (end - silence.fromSecond()) + " s into the silence, rows took " + delayMs
+                        + " ms with a coverage of " + label.coverage());
+            }
+            for (TaskRecord each : session.records()) {
+                Answer.Label other = each.answer(end).label();
+                lastFlawed = each.task().exact() && (other.delayed() || !other.exact()) ? end : lastFlawed;
+            }
+        }
+        report.put("silence_p50_ms", delaysMs.getValueAtPercentile(50));
+        report.put("silence_max_ms", delaysMs.getMaxValue());
+        report.put(
+                "silence_delayed", labels.stream().filter(Answer.Label::delayed).count());
+        report.put(
+                "silence_incomplete",
+                labels.stream().filter(label -> !label.complete()).count());
+        report.put(
+                "silence_coverage",
+                labels.stream().mapToDouble(Answer.Label::coverage).min().orElseThrow(),
+                3);
+        report.put(
+                "silence_rank_error",
+                labels.stream().mapToDouble(Answer.Label::rankError).max().orElseThrow(),
+                5);
+        report.put("silence_fallback", record.task().fallbackRankError(), 5);
+        report.put("exact_after_drain_s", lastFlawed + 1 + latenessMs / 1000 - silence.drainedSecond());
     }
 
     private static long micros(Duration delay) {

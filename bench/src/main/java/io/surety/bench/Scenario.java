@@ -14,6 +14,8 @@ public enum Scenario {
     PAIRS(0, 63),
     /** Live with a lateness of 60 s, through outages of the fleet and their backlogs. */
     BURST(240, 0),
+    /** Live under {@code keys: silent}, while a tenth of the homes are silent for the timed seconds, and then drain. */
+    SILENCE(600, 0),
     /** Live over MQTT. Every home drops its connection and makes a new one, all at once, as timing starts. */
     RECONNECT(60, 0),
     /** As STEADY, comparing the range owners' CPU time after each move of the hot range. */

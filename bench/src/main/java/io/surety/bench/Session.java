@@ -15,6 +15,7 @@ import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
+import io.surety.workload.Silence;
 import io.surety.workload.Trace;
 import io.surety.workload.TraceSpec;
 import java.io.IOException;
@@ -99,6 +100,10 @@ public final class Session implements AutoCloseable {
         long startedNs = System.nanoTime();
         ((MqttSink) sink).reconnectAll();
         return Duration.ofNanos(System.nanoTime() - startedNs).toMillis();
+    }
+
+    void add(Silence silence) {
+        feeder.add(silence);
     }
 
     /** Adds the further subscribers, and has all ask for rows as the settings say. */

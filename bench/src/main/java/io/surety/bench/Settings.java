@@ -58,12 +58,13 @@ public record Settings(
     Voltline voltline() {
         // Each step of the clock is a round trip, so a small fleet replays faster if it may run further ahead.
         int aheadSeconds = scenario == Scenario.REPLAY ? Math.clamp(REPLAY_READINGS_IN_FLIGHT / plugs, 10, 300) : 10;
-        return new Voltline(
+        Voltline job = new Voltline(
                 plugs,
                 windowSeconds,
                 scenario == Scenario.BURST ? 60 : 5,
                 aheadSeconds,
                 scenario == Scenario.SKEW_FIXED);
+        return scenario == Scenario.SILENCE ? job.forSilence(seconds, fillSeconds) : job;
     }
 
     Delivery delivery() {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param windowSeconds in place of the hour
  * @param daySeconds in place of the day
  * @param partitions 0 leaves them to the cluster
+ * @param silentRankError unless 0, the stream has {@code keys: silent}, and this is the fallback of outliers_24h
  */
 public record Voltline(
         int plugs,
@@ -19,18 +20,34 @@ public record Voltline(
         int latenessSeconds,
         int aheadSeconds,
         boolean fixedRanges,
-        int partitions) {
+        int partitions,
+        double silentRankError) {
     private static final int HOUR_SECONDS = 3600;
 
     /** With a day of 24 windows. */
     public Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds, boolean fixedRanges) {
-        this(plugs, windowSeconds, 24L * windowSeconds, latenessSeconds, aheadSeconds, fixedRanges, 0);
+        this(plugs, windowSeconds, 24L * windowSeconds, latenessSeconds, aheadSeconds, fixedRanges, 0, 0);
+    }
+
+    /** Ten minutes of silence in a full day get a fallback of 0.005, and others one in proportion. */
+    Voltline forSilence(int seconds, int historySeconds) {
+        double error =
+                0.005 * (seconds / 600.0) * (24.0 * HOUR_SECONDS / (double) Math.clamp(historySeconds, 1, daySeconds));
+        return new Voltline(
+                plugs,
+                windowSeconds,
+                daySeconds,
+                latenessSeconds,
+                aheadSeconds,
+                fixedRanges,
+                partitions,
+                Math.clamp(error, 0.001, 0.4));
     }
 
     public List<Task> tasks() {
         return List.of(
                 new Task("outliers_1h", Shape.OUTLIERS, windowSeconds, 0, 0, 1),
-                new Task("outliers_24h", Shape.OUTLIERS, daySeconds, 0, 0.001, 0.75),
+                new Task("outliers_24h", Shape.OUTLIERS, daySeconds, 0, Math.max(0.001, silentRankError), 0.75),
                 new Task("fleet_24h", Shape.MEDIAN_AND_COUNT, daySeconds, 0, 0, 1),
                 new Task("fleet_now", Shape.MEDIAN, windowSeconds, 0.001, 0.01, 1));
     }
@@ -41,6 +58,11 @@ public record Voltline(
         text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
         if (partitions > 0) {
             text = replace(text, "lateness: 5s", "lateness: 5s\n    partitions: " + partitions);
+        }
+        if (silentRankError > 0) {
+            text = replace(text, "lateness: 15m}", "lateness: 15m, keys: silent}");
+            text = replace(
+                    text, "rank_error: 0.001, min_coverage", "rank_error: " + silentRankError + ", min_coverage");
         }
         if (fixedRanges) {
             text = replace(text, "lateness: 5s", "lateness: 5s\n    value_ranges: fixed");

@@ -44,7 +44,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--seconds",
             paramLabel = "N",
             description =
-                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, skew 120, replay 90000, examples 300.")
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, silence 600, reconnect 60, skew 120, replay 90000, examples 300.")
     private @Nullable Integer seconds;
 
     @Option(

@@ -15,6 +15,7 @@ import io.surety.workload.GridTrace;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
+import io.surety.workload.Silence;
 import io.surety.workload.TextFormat;
 import io.surety.workload.Trace;
 import io.surety.workload.TraceSpec;
@@ -36,6 +37,8 @@ final class GenerateCommand implements Callable<Integer> {
     /** Leaves room for the clock to close the last second before it reaches the wall. */
     private static final long ACCELERATED_ENDS_AGO_SECONDS = 120;
 
+    private static final long SILENCE_AFTER_SECONDS = 120;
+
     @Mixin
     private FleetOptions fleet = new FleetOptions();
 
@@ -55,6 +58,13 @@ final class GenerateCommand implements Callable<Integer> {
             names = "--accelerated",
             description = "Go as fast as possible, driving the stream's manual clock. Needs --seconds.")
     private boolean accelerated;
+
+    @Option(
+            names = "--silence",
+            paramLabel = "SECONDS",
+            description =
+                    "After two minutes, a tenth of the homes are silent for so long, and then send their backlog.")
+    private @Nullable Long silence;
 
     @Option(names = "--shard", paramLabel = "I", description = "Which part of the fleet, from 0.")
     private int shard = 0;
@@ -107,6 +117,9 @@ final class GenerateCommand implements Callable<Integer> {
         // A live shard that starts after the others joins their trace at the present.
         long from = accelerated ? first : Math.max(first, now + 1);
         Schedule schedule = new Schedule(trace, fleet.profile.delivery(), fleet.batchPlugs, from, end);
+        if (silence != null) {
+            schedule.add(new Silence(first + SILENCE_AFTER_SECONDS, silence));
+        }
         if (urls == null) {
             print(trace, schedule);
         } else if (accelerated && end > now) {

@@ -1,7 +1,7 @@
 // Each stream's clock, what it holds open, and what it has refused.
 
 import { show, tableOf, toned } from "./dom.js";
-import { listed, time } from "./format.js";
+import { listed, number, time } from "./format.js";
 
 function refused(counts) {
   if (!counts) return toned("faint", "unknown");
@@ -17,11 +17,18 @@ function held(stream) {
 /** Derived streams are shown under the tasks that they serve. */
 const isDeclared = (stream) => !stream.name.startsWith("$");
 
+/** The first key column's name is the noun, unless its plural would be a guess. */
+function silence({ silent, key_column: column }) {
+  if (!silent) return "";
+  const [one, many] = /^[a-z]*[^\Wsxyzh\d_]$/.test(column) ? [column, `${column}s`] : [`value of ${column}`, `values of ${column}`];
+  return `${number(silent)} ${silent === 1 ? `${one} is` : `${many} are`} silent. `;
+}
+
 /** For the top of the page, since a backlog that comes after the deadline is refused. */
 export const holds = (streams) =>
   streams
     .filter((stream) => stream.held && isDeclared(stream))
-    .map(({ name, held: { first, last, until } }) => `Stream ${name} holds ${last - first + 1} s open for a backlog. The first closes by ${time(until * 1000)}.`);
+    .map(({ name, held }) => `${silence(held)}Stream ${name} holds ${held.last - held.first + 1} s open for a backlog. The first closes by ${time(held.until * 1000)}.`);
 
 const COLUMNS = {
   stream: (stream) => stream.name,

@@ -14,10 +14,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] words) {
-        Mode mode = words.length > 0 && words[0].equals("--pairs") ? Mode.PAIRS : Mode.ANY_FAULTS;
-        String[] args = Arrays.copyOfRange(words, mode == Mode.PAIRS ? 1 : 0, words.length);
+        Mode mode = words.length > 0 ? Mode.of(words[0]) : Mode.ANY_FAULTS;
+        String[] args = Arrays.copyOfRange(words, mode == Mode.ANY_FAULTS ? 0 : 1, words.length);
         if (args.length < 1 || args.length > 2 || !Arrays.stream(args).allMatch(arg -> arg.matches("\\d{1,18}"))) {
-            System.err.println("usage: simulation/run [--pairs] FIRST_SEED [LAST_SEED]");
+            System.err.println("usage: simulation/run [--pairs | --silent] FIRST_SEED [LAST_SEED]");
             System.exit(2);
         }
         long first = Long.parseLong(args[0]);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.simulation.faults.Fault;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.setup.Mode;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,16 @@ class ScenarioTest {
         assertThat(summary.failed()).map(Scenario.Outcome::describe).isEmpty();
         assertThat(summary.faults()).containsExactlyInAnyOrder(Fault.values());
         assertThat(summary.sightings()).containsExactlyInAnyOrder(Sighting.values());
+    }
+
+    @Test
+    void resultsWithoutSilentHomesBreakNoPromise() {
+        List<Scenario.Outcome> outcomes = LongStream.rangeClosed(1, 3)
+                .parallel()
+                .mapToObj(seed -> Scenario.run(Mode.SILENT, seed))
+                .toList();
+        assertThat(outcomes).map(Scenario.Outcome::describe).allMatch(line -> line.endsWith("passed"));
+        assertThat(outcomes).anyMatch(outcome -> outcome.sightings().containsKey(Sighting.WITHHELD));
     }
 
     @Test

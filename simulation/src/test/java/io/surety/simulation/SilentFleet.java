@@ -41,7 +41,7 @@ final class SilentFleet {
                 time: ts
                 key: [home, plug]
                 lateness: 3s
-                outage: {below: 0.95, lateness: $holds, keys: silent}
+                outage: {below: 0.95, lateness: $holds, keys: $keys}
                 max_rate: 200
                 partitions: $partitions
             tasks:
@@ -65,6 +65,7 @@ final class SilentFleet {
     final StreamModel truth = new StreamModel(3_000);
     final List<Reading> refused = new ArrayList<>();
     final Set<Long> everSilent = new HashSet<>();
+    String keys = "silent";
     int rowSeconds = 100;
     int slideSeconds = 1;
     int holdSeconds = 900;
@@ -94,6 +95,7 @@ final class SilentFleet {
         String text = (MANIFEST + moreTasks)
                 .replace("$hold", String.valueOf(holdSeconds))
                 .replace("$partitions", String.valueOf(partitions))
+                .replace("$keys", keys)
                 .replace("$rows", hop(rowSeconds))
                 .replace("$fleet", hop(FLEET_SECONDS));
         simulation.await(cluster.gateway(0)

@@ -200,6 +200,26 @@ class SilentHomesTest {
         }
     }
 
+    @Test
+    void aTaskIsDeletedWhileItsRootWaitsForAPartition() {
+        fleet.start();
+        silence(0, 9);
+        fleet.run(8);
+        fleet.keys = "all";
+        fleet.apply(3, "");
+        fleet.run(5);
+        for (String task : WITHHOLDING) {
+            fleet.simulation.await(fleet.cluster.gateway(0).deleteTask(task));
+        }
+        silence(0, 0);
+        fleet.drain(_ -> true);
+        fleet.run(14);
+
+        fleet.simulation.requireNoHalt();
+        assertThat(fleet.refused).isEmpty();
+        assertThat(OutageLabels.check(fleet, "exact").values()).allMatch(OutageLabels.Seen::exact);
+    }
+
     /** Returns the first slide in which just these homes are silent. */
     private long silence(long from, long to) {
         fleet.silent = home -> from <= home && home < to;

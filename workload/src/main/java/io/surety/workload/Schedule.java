@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /** A trace's parcels in the order in which they are due. Not thread-safe. */
 public final class Schedule implements Iterator<Parcel> {
@@ -13,6 +14,7 @@ public final class Schedule implements Iterator<Parcel> {
     private final PriorityQueue<Parcel> waiting = new PriorityQueue<>(Comparator.comparingLong(Parcel::dueMs)
             .thenComparingLong(Parcel::second)
             .thenComparingInt(Parcel::fromPlug));
+    private Consumer<Parcel> sent = waiting::add;
     private long nextSecond;
     private long endSecond;
 
@@ -26,6 +28,12 @@ public final class Schedule implements Iterator<Parcel> {
         this.parcelPlugs = parcelPlugs;
         this.nextSecond = fromSecond;
         this.endSecond = trace.plugCount() == 0 ? fromSecond : endSecond;
+    }
+
+    /** For the seconds that it has yet to plan. */
+    public void add(Silence silence) {
+        int endPlug = Silence.endPlug(trace);
+        sent = parcel -> silence.send(parcel, endPlug, waiting::add);
     }
 
     /** Plans no second from this one on. */
@@ -66,8 +74,7 @@ public final class Schedule implements Iterator<Parcel> {
             double place = (parcel + Dice.uniform(seed, 2)) / parcels;
             // Meters bunch at the top of the second, where the rate is 7/3 of that at its end.
             long offsetMs = (long) (1000 * place * (0.6 + 0.4 * place));
-            delivery.send(
-                    new Parcel(second, from, to, second * 1000 + offsetMs, false), start * 1000, seed, waiting::add);
+            delivery.send(new Parcel(second, from, to, second * 1000 + offsetMs, false), start * 1000, seed, sent);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
+import io.surety.workload.Silence;
 import io.surety.workload.Trace;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -103,6 +104,10 @@ public final class Feeder implements AutoCloseable {
     public synchronized void endAt(long second) {
         schedule.endAt(second);
         notifyAll();
+    }
+
+    public synchronized void add(Silence silence) {
+        schedule.add(silence);
     }
 
     /** Leaves the clock where it is. The caller must take the stream live within its {@code ahead}. */

@@ -45,7 +45,7 @@ public record Plan(
     }
 
     Voltline voltline() {
-        return new Voltline(plugs, windowSeconds, daySeconds, LATENESS_SECONDS, AHEAD_SECONDS, false, partitions);
+        return new Voltline(plugs, windowSeconds, daySeconds, LATENESS_SECONDS, AHEAD_SECONDS, false, partitions, 0);
     }
 
     Trace trace(int shard) {

@@ -42,7 +42,8 @@ record EarlyTallies(
                         owner,
                         patienceMs))
                 .toList();
-        return Async.map(loop, Async.all(loop, outcomes), all -> offerOf(proposal, owners, all));
+        ResultHeader.Coverage last = lastDecided.get();
+        return Async.map(loop, Async.all(loop, outcomes), all -> offerOf(proposal, owners, all, last));
     }
 
     /** Every replica is asked, since each then has its rows ready for the decision. */
@@ -56,7 +57,10 @@ record EarlyTallies(
     }
 
     private Optional<Offer> offerOf(
-            Proposal proposal, List<PartitionEntry> owners, List<Optional<Proposal.Outcome>> outcomes) {
+            Proposal proposal,
+            List<PartitionEntry> owners,
+            List<Optional<Proposal.Outcome>> outcomes,
+            ResultHeader.Coverage last) {
         if (outcomes.stream()
                 .allMatch(outcome -> outcome.filter(Proposal.Outcome::closed).isPresent())) {
             return Optional.of(new Offer(proposal.globals().encode(), 1));
@@ -82,7 +86,7 @@ record EarlyTallies(
                 }
                 continue;
             }
-            ResultHeader.Inherited known = lastKnown(number);
+            ResultHeader.Inherited known = lastKnown(number, last);
             if (known == null) {
                 return Optional.empty();
             }
@@ -101,9 +105,9 @@ record EarlyTallies(
     }
 
     /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */
-    private ResultHeader.@Nullable Inherited lastKnown(int partition) {
+    private ResultHeader.@Nullable Inherited lastKnown(int partition, ResultHeader.Coverage last) {
         ResultHeader.Inherited reported = rows.lastKnown(partition);
-        ResultHeader.Inherited decided = lastDecided.get().legacyOf(reported == null ? partition : reported.ancestor());
+        ResultHeader.Inherited decided = last.legacyOf(reported == null ? partition : reported.ancestor());
         return reported == null || (decided != null && decided.rows() > reported.rows()) ? decided : reported;
     }
 }

@@ -85,7 +85,7 @@ final class TaskRoot {
                 new Alarm(clock, loop, this::advance),
                 new Causes(taskId, services.links(), control, commits.interruptions()),
                 control.held(),
-                new EarlyTallies(services, loop, taskId, rows, () -> lastCoverage(task())));
+                new EarlyTallies(services, loop, taskId, rows, () -> lastCoverage(task)));
     }
 
     long globalsThrough() {

@@ -114,8 +114,9 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         }
         // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
         boolean held = position() >= partition.closedThrough() && partition.isCurrent();
-        // One that has been copying begins at the newest slide, with nothing loaded.
-        boolean loading = restoring && host.isBusy();
+        // One that has been copying begins at the newest slide, with nothing loaded. So does one that is ahead of a
+        // hold.
+        boolean loading = (restoring || position() > partition.closedThrough()) && host.isBusy();
         caughtUp |= finished()
                 || (!loading
                         && host.edges()

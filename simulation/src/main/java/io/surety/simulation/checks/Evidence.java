@@ -53,6 +53,7 @@ public final class Evidence {
         LateReadingsAreRefused.check(evidence, counted);
         ResultsAreInOrderAndTrue.check(evidence);
         LabelsKeepTheContract.check(evidence);
+        SilentHomesAreAccountedFor.check(evidence);
         ResultsAreCountedOnce.check(evidence);
         TwoFaultsStopNothing.check(evidence);
         if (history.layout.splits() > 0) {

@@ -32,7 +32,7 @@ final class LabelsKeepTheContract {
             CHECK.require(
                     keeps(evidence.history, task, contract, result), "%s: %s breaks %s", task.name(), result, contract);
             Map<List<Long>, List<Long>> rows = result.rows();
-            if (!result.label().complete() && rows != null) {
+            if (!result.label().complete() && rows != null && !evidence.history.setup.closesEarly()) {
                 checkCoverage(evidence, task, result, rows);
                 checkWithheld(evidence, task, result.windowEnd(), rows);
             }

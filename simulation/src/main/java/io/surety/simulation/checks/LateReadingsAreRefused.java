@@ -54,8 +54,10 @@ final class LateReadingsAreRefused {
                 }
             }
         }
-        ShortSecondsAreHeld.check(history, counted);
-        ThinSecondsAreHeld.check(history, counted);
+        if (!history.setup.closesEarly()) {
+            ShortSecondsAreHeld.check(history, counted);
+            ThinSecondsAreHeld.check(history, counted);
+        }
         OnlyShortSecondsAreHeld.check(evidence, counted);
     }
 

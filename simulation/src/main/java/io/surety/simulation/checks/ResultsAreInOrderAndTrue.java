@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,13 +132,12 @@ final class ResultsAreInOrderAndTrue {
         }
         Map<List<Long>, List<Long>> expected = TrueRows.of(task, evidence.truth, slide, median == null ? 0 : median);
         if (!result.label().complete()) {
-            Set<Integer> shown = evidence.partitionsOf(rows, slide);
-            expected.keySet().removeIf(key -> !shown.contains(evidence.partitionOf(key, slide)));
+            expected.keySet().removeIf(shownWith(rows, slide).negate());
         }
         CHECK.require(rows.equals(expected), "%s: the rows should be %s in %s", task, expected.values(), result);
     }
 
-    /** A result sees all of its slide, or all of it at the partitions that it has. Only lone quantiles may see any part. */
+    /** A result sees all of its slide, or all of it at the partitions that it has. Only lone quantiles may see any part, and only silent homes may be seen in part. */
     private void checkSlideReadings(Result result) {
         long slide = result.windowEnd();
         Window newest = evidence.truth.window(slide, task.slideSeconds());
@@ -143,16 +145,25 @@ final class ResultsAreInOrderAndTrue {
         Map<List<Long>, List<Long>> rows = result.rows();
         boolean possible = seen == newest.count();
         if (!result.label().complete() && rows != null) {
-            Set<Integer> shown = evidence.partitionsOf(rows, slide);
-            possible |= seen
-                    == newest.byKey().entrySet().stream()
-                            .filter(plug -> shown.contains(evidence.partitionOf(TrueRows.keyOf(plug.getKey()), slide)))
-                            .mapToLong(plug -> plug.getValue().count())
-                            .sum();
+            Predicate<List<Long>> shown = shownWith(rows, slide);
+            long ofShown = newest.byKey().entrySet().stream()
+                    .filter(plug -> shown.test(TrueRows.keyOf(plug.getKey())))
+                    .mapToLong(plug -> plug.getValue().count())
+                    .sum();
+            possible |= seen == ofShown
+                    || (evidence.history.setup.closesEarly() && ofShown < seen && seen < newest.count());
         } else if (!result.label().complete() || (task.shape() == Shape.QUANTILES && mayLackInput(slide))) {
             possible = seen >= 0 && seen <= newest.count();
         }
         CHECK.require(possible, "%s: the slide has %s readings, but %s", task, newest.count(), result);
+    }
+
+    /** Passes the keys that cannot be withheld while these rows are shown. */
+    private Predicate<List<Long>> shownWith(Map<List<Long>, List<Long>> rows, long slide) {
+        Function<List<Long>, Long> unit = key ->
+                evidence.history.setup.closesEarly() ? key.getFirst() : Long.valueOf(evidence.partitionOf(key, slide));
+        Set<Long> shown = rows.keySet().stream().map(unit).collect(Collectors.toSet());
+        return key -> shown.contains(unit.apply(key));
     }
 
     private boolean mayLackInput(long slide) {

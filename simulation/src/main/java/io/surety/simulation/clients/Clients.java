@@ -49,7 +49,7 @@ public final class Clients {
         this.moments = new Moments(calls);
         this.operator = new Operator(calls, history, clock, moments);
         this.fleet = new Fleet(dice, setup);
-        this.meters = new Meters(dice, setup.meters());
+        this.meters = new Meters(dice, setup.meters(), setup.closesEarly());
     }
 
     /** Applies the manifest to a healthy cluster, sets everyone to work, and lets any history build up. */

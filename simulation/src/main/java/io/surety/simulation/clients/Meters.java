@@ -22,13 +22,15 @@ final class Meters {
     private final Quirk quirk;
     private final BitSet away = new BitSet();
     private final int count;
+    private final boolean mostReport;
     private List<Reading> backlog = new ArrayList<>();
     private long lastSecond = Long.MIN_VALUE;
     private long silentThrough = Long.MIN_VALUE;
     private int silentMeters;
     private int seconds;
 
-    Meters(Dice dice, int count) {
+    Meters(Dice dice, int count, boolean mostReport) {
+        this.mostReport = mostReport;
         this.dice = dice;
         this.count = count;
         quirk = count == 0 ? Quirk.NONE : dice.pick(List.of(Quirk.values()));
@@ -43,8 +45,9 @@ final class Meters {
                     && second > silentThrough
                     && backlog.isEmpty()
                     && dice.chance(0.2)) {
-                silentThrough = second + dice.between(0, 8);
-                silentMeters = dice.chance(0.6) ? count : count * 3 / 4;
+                silentThrough = second + dice.between(0, mostReport ? 20 : 8);
+                silentMeters =
+                        mostReport ? dice.between(count / 8, count / 2) : dice.chance(0.6) ? count : count * 3 / 4;
             }
             for (int meter = 0; meter < count; meter++) {
                 if (meter % 3 == 0 && !reports(meter, second)) {

@@ -52,6 +52,9 @@ public record Setup(
         if (mode == Mode.PAIRS) {
             return choose(dice, dice.between(5, 7), dice.chance(0.3) ? Redundancy.ONE : Redundancy.TWO);
         }
+        if (mode == Mode.SILENT) {
+            return choose(dice, Mode.ANY_FAULTS).withSilentHomes(dice);
+        }
         int nodes = dice.chance(0.7) ? 3 : dice.pick(List.of(4, 5, 5, 5, 6, 7));
         return choose(dice, nodes, Redundancy.usualFor(nodes));
     }
@@ -111,6 +114,42 @@ public record Setup(
                 historySeconds,
                 tasks,
                 added);
+    }
+
+    /** A task that sums each plug's readings shows any that a row was given without. */
+    private Setup withSilentHomes(Dice dice) {
+        int steady = 40 * nodes;
+        StreamDefinition held = new StreamDefinition(stream.name(), stream.schema(), true, steady + 2L * plugs)
+                .withOutage(new Outage(0.95, 1000L * dice.between(10, 25), Outage.Keys.SILENT));
+        Contract contract = new Contract(0, schema().latenessMs() + 1_000, new Contract.Fallback(0.45, 0.25), 0);
+        List<Task> all = List.of(
+                ledger(),
+                new Task(
+                        "sums",
+                        Shape.LEDGER,
+                        dice.pick(List.of(1, 1, 2)),
+                        dice.pick(List.of(2, 20)),
+                        2,
+                        contract,
+                        dice.pick(List.of(3, DAY_SECONDS))),
+                new Task("outliers", Shape.OUTLIERS, 1, dice.pick(List.of(6, 40)), 60, contract, DAY_SECONDS));
+        return new Setup(
+                nodes,
+                redundancy,
+                fanOut,
+                fanIn,
+                fileSizes,
+                ClockMode.WALL,
+                held,
+                Math.min(plugs, 6),
+                steady,
+                0,
+                all,
+                task(dice, "added", Shape.OUTLIERS, held));
+    }
+
+    public boolean closesEarly() {
+        return stream.outage() != null && stream.outage().keys() == Outage.Keys.SILENT;
     }
 
     public StreamSchema schema() {

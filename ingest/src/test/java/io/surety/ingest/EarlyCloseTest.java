@@ -1,0 +1,130 @@
+package io.surety.ingest;
+
+import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.storage.block.BlockSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each home has one plug, and the lateness is 5 s. */
+class EarlyCloseTest {
+    private static final int HOMES = 1_000;
+
+    private final TestStream stream = new TestStream(1, PLUGS, 1);
+    private final Partition partition = stream.partitions.getFirst();
+    private final PartitionMachine machine = (PartitionMachine) stream.groups.getFirst().machine;
+
+    EarlyCloseTest() {
+        stream.wall = true;
+        stream.limits.add(
+                new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, new Outage(0.95, 900_000, Outage.Keys.SILENT))));
+        stream.host.simulation().runFor(300);
+        run(30, HOMES);
+    }
+
+    @Test
+    void aHealthyStreamClosesNothingEarly() {
+        assertThat(partition.earlyBlocks().any()).isFalse();
+    }
+
+    @Test
+    void aViewOfSpilledSecondsStaysTheSameAsTheyFillAndClose() {
+        stream.room = new Room(Integer.MAX_VALUE, 20_000);
+        long first = run(300, 800);
+        BlockSource view =
+                Objects.requireNonNull(partition.earlyBlocks().newestSilence()).newView();
+        long last = machine.early().through();
+        assertThat(machine.spills().oldestSlide()).isLessThan(first + 100);
+        List<String> before = shown(view, first, last);
+        assertThat(view.read(first + 100).size()).isEqualTo(800);
+
+        stream.room = Room.MOST;
+        drain(first, slide(), 800, HOMES);
+        assertThat(shown(view, first, last)).isEqualTo(before);
+        run(20, HOMES);
+
+        assertThat(partition.closedThrough()).isGreaterThan(last);
+        assertThat(shown(view, first, last)).isEqualTo(before);
+        assertThat(LongStream.rangeClosed(first, last).map(stream::readingsIn)).containsOnly((long) HOMES);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aResendOfAClosedHomeIsStillADuplicate() {
+        long first = run(20, 800);
+
+        assertThat(stream.send(readings(first, 0, 800)).count(Verdict.DUPLICATE))
+                .isEqualTo(800);
+        assertThat(straggler(first, 0)).isEqualTo(Verdict.LATE);
+        assertThat(straggler(first, 900)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void onlyHomesThatHaveSentAllOfTheirBacklogAreSettled() {
+        long first = run(40, 700);
+        long back = run(1, 900);
+        drain(first, back, 700, 800);
+        drain(first, back - 10, 800, 900);
+        run(20, 900);
+
+        assertThat(Objects.requireNonNull(partition.hold()).silent()).isEqualTo(200);
+        assertThat(straggler(first, 750)).isEqualTo(Verdict.LATE);
+        drain(back - 10, back, 800, 900);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aGapTooShortForAnyKeyToOweKeepsItsBacklog() {
+        long first = run(3, 700);
+        long back = run(10, HOMES);
+
+        drain(first, back, 700, HOMES);
+    }
+
+    /** Returns the first of those seconds. */
+    private long run(int seconds, int homes) {
+        long first = slide();
+        for (long slide = first; slide < first + seconds; slide++) {
+            assertThat(stream.send(readings(slide, 0, homes))).isEqualTo(Verdicts.allSaved(homes));
+            stream.host.simulation().runFor(slide * 1000 + 300 - stream.clockMs());
+        }
+        return first;
+    }
+
+    private void drain(long first, long end, int fromHome, int toHome) {
+        ReadingBatch backlog = new ReadingBatch(PLUGS, 0);
+        LongStream.range(first, end).forEach(slide -> backlog.addRows(readings(slide, fromHome, toHome)));
+        assertThat(stream.send(backlog)).isEqualTo(Verdicts.allSaved(backlog.size()));
+    }
+
+    private Verdict straggler(long slide, long home) {
+        return stream.send(TestStream.plugs(new long[] {slide * 1000 - 1, home, 0, 1}))
+                .of(0);
+    }
+
+    private long slide() {
+        return StreamSchema.slideOf(stream.clockMs());
+    }
+
+    private static ReadingBatch readings(long slide, int fromHome, int toHome) {
+        return TestStream.plugs(LongStream.range(fromHome, toHome)
+                .mapToObj(home -> new long[] {slide * 1000 - 1000, home, 0, (home * 7_919 + slide) % 100_000})
+                .toArray(long[][]::new));
+    }
+
+    private static List<String> shown(BlockSource view, long first, long last) {
+        return LongStream.rangeClosed(first, last)
+                .mapToObj(view::read)
+                .map(block -> Arrays.toString(block.keyIds()) + Arrays.toString(block.column(3)))
+                .toList();
+    }
+}
