@@ -85,8 +85,8 @@ final class ArrayTarget {
     private static List<List<Object>> read(List<MappedMessages> mappings, String payload) {
         MessageRows found;
         try {
-            found = new MessageReader(STREAM.schema(), mappings, null, new String[] {"t"})
-                    .read(payload.getBytes(UTF_8), MAX_ROWS);
+            found = new MessageReader(STREAM.schema())
+                    .read(mappings, null, new String[] {"t"}, payload.getBytes(UTF_8), MAX_ROWS);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

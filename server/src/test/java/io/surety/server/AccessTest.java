@@ -177,6 +177,21 @@ class AccessTest {
     }
 
     @Test
+    void aDeviceIsReadThroughRecordsLongerThanAReadAndAChangeOfKeys() throws IOException {
+        SSLSocket socket = mqttSocket();
+        try (MqttClient sender = mqtt(Role.INGEST, socket)) {
+            for (int id = 1; id <= 6; id++) {
+                sender.publish(id, "streams/readings/csv", "ts,home,load\n" + (id + ",2,3\n").repeat(id * 700));
+                assertThat(sender.readAck().messageId()).isEqualTo(id);
+                if (id % 2 == 0) {
+                    socket.startHandshake();
+                }
+            }
+        }
+        assertThat(gateway.saved).containsKeys(List.of(1000L, 2L), List.of(6000L, 2L));
+    }
+
+    @Test
     void noTokenCanTakeThePlaceOfASenderThatHasAnother() throws IOException {
         try (MqttClient sender = mqtt(Role.INGEST);
                 MqttClient other = mqtt(Role.ADMIN)) {
@@ -204,9 +219,16 @@ class AccessTest {
         }
     }
 
+    private SSLSocket mqttSocket() throws IOException {
+        return (SSLSocket) as(Role.READ).tls().orElseThrow().getSocketFactory().createSocket(HOST, server.mqttPort());
+    }
+
     private MqttClient mqtt(Role role) throws IOException {
-        MqttClient client =
-                new MqttClient(as(role).tls().orElseThrow().getSocketFactory().createSocket(HOST, server.mqttPort()));
+        return mqtt(role, mqttSocket());
+    }
+
+    private MqttClient mqtt(Role role, SSLSocket socket) throws IOException {
+        MqttClient client = new MqttClient(socket);
         client.send(MqttMessageBuilders.connect()
                 .protocolVersion(MqttVersion.MQTT_5)
                 .clientId("home")

@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
 import io.surety.server.access.Role;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -182,6 +184,29 @@ final class Device {
         }
     }
 
+    /** Adds a message's acknowledgement of success to those for {@link #sendAnswers}. */
+    static void putAnswer(long envelope, ByteBuffer answers) {
+        MqttMessageType type =
+                Envelope.qos(envelope) == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
+        answers.put((byte) (type.value() << 4)).put((byte) Short.BYTES).putShort((short) Envelope.packetId(envelope));
+    }
+
+    /** Sends what has been put, if anything, and clears it. The client must have been welcomed. */
+    void sendAnswers(Desk desk) {
+        if (desk.answers.position() > 0) {
+            ChannelFuture unsent;
+            try {
+                unsent = DeviceChannel.send(channel, desk.answers.flip(), desk.buffers);
+            } finally {
+                // Or the next client would get them.
+                desk.answers.clear();
+            }
+            if (unsent != null) {
+                lingerIfFailed(unsent);
+            }
+        }
+    }
+
     void complete(int packetId) {
         reply(MqttMessageType.PUBCOMP, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
     }
@@ -256,12 +281,16 @@ final class Device {
         } else if (waiting != null) {
             waiting.add(message);
         } else if (isConnected()) {
-            channel.writeAndFlush(message).addListener(written -> {
-                if (!written.isSuccess() && isConnected()) {
-                    linger();
-                }
-            });
+            lingerIfFailed(channel.writeAndFlush(message));
         }
+    }
+
+    private void lingerIfFailed(ChannelFuture write) {
+        write.addListener(written -> {
+            if (!written.isSuccess() && isConnected()) {
+                linger();
+            }
+        });
     }
 
     /** Details quote the sender's text, and MQTT allows no control characters in a string. */

@@ -11,6 +11,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
+import io.surety.protocol.merge.Sender;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.text.Chunk;
 import io.surety.server.watch.MeteredGateway;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * by its senders' leases. Thread-safe.
  */
 public final class Merger {
-    /** The least time between two batches for a partition, unless a sender is waiting on each reply in turn. */
+    /** The least time between two batches for a partition at {@link Pace#GATHERED}. */
     private static final long INTERVAL_NS = Duration.ofMillis(30).toNanos();
 
     /** A batch that takes this long may be stuck, and holds up no other. */
@@ -46,13 +47,23 @@ public final class Merger {
         }
     }
 
+    /** How soon a partition's next batch may follow one that holds a send. */
+    public enum Pace {
+        /** Once that is answered, and the interval is over. */
+        GATHERED,
+        /** Once that is answered, for a sender that waits on each reply in turn. */
+        PROMPT,
+        /** At once, for a sender that has gathered its rows for an interval of its own. */
+        OWN
+    }
+
     private record Partition(long streamId, int number) {}
 
     /** A partition's unsent batches. It exists exactly while a call of {@link #sendNext} is due for it. */
     private static final class Lane {
         final ArrayDeque<MergedBatch> unsent = new ArrayDeque<>();
-        boolean prompt;
-        int lastSentRows;
+        Pace pace = Pace.GATHERED;
+        int expectedRows;
 
         /** The batch for a send's rows from this one on, which is a new one if the send has filled the last. */
         MergedBatch batchFor(ReadingBatch readings, int row, int maxRows, boolean continuation) {
@@ -60,7 +71,7 @@ public final class Merger {
             // A send that straddles two batches would keep the second waiting for the first.
             if (last == null || last.size() + readings.size() - row > maxRows) {
                 last = new MergedBatch(
-                        readings.schema(), Math.clamp(lastSentRows + lastSentRows / 4, 64, maxRows), continuation);
+                        readings.schema(), Math.clamp(expectedRows + expectedRows / 4, 64, maxRows), continuation);
                 unsent.add(last);
             }
             return last;
@@ -103,8 +114,7 @@ public final class Merger {
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
-        boolean wasAhead = arrival.anyRowWasAhead(target.route().id(), chunk.readings());
-        enqueue(target, chunk.readings(), send, prompt, wasAhead ? arrival : null);
+        enqueue(target, chunk.readings(), send, prompt ? Pace.PROMPT : Pace.GATHERED, arrival);
         return send.future.thenCompose(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
@@ -113,8 +123,13 @@ public final class Merger {
         });
     }
 
-    private synchronized void enqueue(
-            Target target, ReadingBatch readings, Send send, boolean prompt, @Nullable Arrival aheadAt) {
+    /** For rows that are answered a batch at a time, on the loop. They must not change until all are. It returns at once. */
+    public void save(Target target, ReadingBatch readings, Sender sender, Pace pace, Arrival arrival) {
+        loop.execute(() -> enqueue(target, readings, sender, pace, arrival));
+    }
+
+    private synchronized void enqueue(Target target, ReadingBatch readings, Sender send, Pace pace, Arrival arrival) {
+        Arrival aheadAt = arrival.anyRowWasAhead(target.route().id(), readings) ? arrival : null;
         int maxRows = Frame.maxRows(readings.schema());
         @Nullable
         MergedBatch[] filling = new MergedBatch[target.route().partitions().size()];
@@ -127,7 +142,8 @@ public final class Merger {
                                 target.route().id(),
                                 target.route().partitions().get(range).number()),
                         this::open);
-                lane.prompt |= prompt;
+                lane.pace = pace.compareTo(lane.pace) > 0 ? pace : lane.pace;
+                lane.expectedRows = Math.max(lane.expectedRows, readings.size() / filling.length);
                 batch = lane.batchFor(readings, row, maxRows, batch != null);
                 filling[range] = batch;
                 if (aheadAt != null) {
@@ -148,6 +164,7 @@ public final class Merger {
         Waited waited;
         long nextNs;
         boolean mayBeOvertaken;
+        boolean laneEnds;
         synchronized (this) {
             Lane lane = Objects.requireNonNull(lanes.get(partition));
             if (lane.unsent.isEmpty()) {
@@ -157,18 +174,18 @@ public final class Merger {
             batch = lane.unsent.remove();
             Arrival aheadAt = aheadSince.remove(batch);
             waited = aheadAt == null ? null : new Waited.InNode(aheadAt.streams(), false);
-            lane.lastSentRows = batch.size();
-            nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
-            lane.prompt = false;
+            lane.expectedRows = batch.size();
+            Pace pace = lane.pace;
+            nextNs = System.nanoTime() + (pace != Pace.GATHERED || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
+            lane.pace = Pace.GATHERED;
             mayBeOvertaken = lane.unsent.isEmpty() || !lane.unsent.element().continuation;
+            laneEnds = pace == Pace.OWN && lane.unsent.isEmpty();
+            if (laneEnds) {
+                lanes.remove(partition);
+            }
         }
-        CompletableFuture<Boolean> turnOver = new CompletableFuture<>();
-        var _ = turnOver.thenRun(() -> {
-            var _ = loop.schedule(() -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
-        });
-        if (mayBeOvertaken) {
-            var _ = loop.schedule(() -> turnOver.complete(true), OVERDUE.toNanos(), TimeUnit.NANOSECONDS);
-        }
+        CompletableFuture<Boolean> turnOver =
+                laneEnds ? new CompletableFuture<>() : nextTurn(partition, nextNs, mayBeOvertaken);
         var _ = Failures.attempt(
                         () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode(), waited))
                 .whenCompleteAsync(
@@ -181,6 +198,18 @@ public final class Merger {
                             }
                         },
                         loop);
+    }
+
+    /** Completing the future ends the turn of the batch that has just left. */
+    private CompletableFuture<Boolean> nextTurn(Partition partition, long nextNs, boolean mayBeOvertaken) {
+        CompletableFuture<Boolean> turnOver = new CompletableFuture<>();
+        var _ = turnOver.thenRun(() -> {
+            var _ = loop.schedule(() -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+        });
+        if (mayBeOvertaken) {
+            var _ = loop.schedule(() -> turnOver.complete(true), OVERDUE.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        return turnOver;
     }
 
     private static void fail(MergedBatch batch, SuretyException failure) {

@@ -3,7 +3,6 @@ package io.surety.server.text;
 import io.surety.protocol.Column;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.TopicMapping;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ public final class MappedMessages {
                     || (mapping.arrivalTime() && inPayload.size() == schema.timeColumn());
             inPayload.add(supplied ? null : column.name());
         }
-        json = new MappedJson(mapping, inPayload);
+        json = new MappedJson(this, mapping, inPayload);
     }
 
     /** As MQTT matches a filter, so that a first level that starts with $ is matched only by name. */
@@ -79,19 +78,20 @@ public final class MappedMessages {
         return !mapping.csv().isEmpty();
     }
 
+    List<String> csvFields() {
+        return mapping.csv();
+    }
+
     MappedJson json() {
         return json;
     }
 
-    Chunk readCsv(String[] topic, byte[] payload, int maxRows) throws IOException {
-        return new Messages(schema, options(topic)).read(TextReader.Format.CSV, payload, maxRows);
+    /** For rows that were set up with the {@link #options} of another topic. */
+    void supply(String[] topic, RowBuilder rows) {
+        levelOfColumn.forEach((column, level) -> rows.setConstant(column, topic[level]));
     }
 
-    RowBuilder newRows(String[] topic) {
-        return new RowBuilder(schema, options(topic), 0);
-    }
-
-    private TextOptions options(String[] topic) {
+    TextOptions options(String[] topic) {
         Map<String, String> constants = new HashMap<>(mapping.set());
         levelOfColumn.forEach((column, level) -> constants.put(column, topic[level]));
         if (mapping.arrivalTime()) {

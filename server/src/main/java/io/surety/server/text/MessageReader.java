@@ -8,75 +8,92 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
-/** Reads one message for one stream. Each of its JSON objects goes to the first mapping that fits, or else to the format that the topic names. */
+/**
+ * Reads one stream's messages. Each JSON object goes to the first mapping that fits, or else to the format that the topic names.
+ * It keeps what it has set up for the next message. Not thread-safe.
+ */
 public final class MessageReader {
-    /** The rows that are read in one way, and the place of each among those of the whole message. */
-    private record Part(RowBuilder rows, List<Integer> places) {}
-
-    /** A row, and the mapping that reads it, if any. */
-    private record Found(@Nullable MappedMessages mapping, MappedJson.Row row) {}
-
     private final StreamSchema schema;
-    private final List<MappedMessages> forJson;
-    private final @Nullable MappedMessages forCsv;
-    private final TextReader.@Nullable Format ownFormat;
-    private final String[] topic;
-    private final Map<MappedMessages, Part> parts = new LinkedHashMap<>();
-    private @Nullable Part unmapped;
+    private final DeviceJson json = new DeviceJson();
+    private final Map<MappedMessages, Messages> csvReaders = new HashMap<>();
+    /** Under null is the one for JSON that no mapping takes. */
+    private final Map<@Nullable MappedMessages, RowBuilder> jsonBuilders = new HashMap<>();
+
+    private @Nullable Messages ownReader;
+
+    // Of the message in hand: the mappings that have rows of it, and which has each row.
+    private final List<@Nullable MappedMessages> parts = new ArrayList<>();
+    private final List<@Nullable MappedMessages> partOfRow = new ArrayList<>();
     private final BitSet needTime = new BitSet(0);
-    private int rows;
+
+    public MessageReader(StreamSchema schema) {
+        this.schema = schema;
+    }
 
     /**
+     * Up to so many rows, which the next call overwrites; null if nothing takes the payload.
+     *
      * @param mappings those whose filter matches the topic, in the stream's order
      * @param ownFormat that which the topic names, for whatever no mapping takes
      */
-    public MessageReader(
-            StreamSchema schema, List<MappedMessages> mappings, TextReader.@Nullable Format ownFormat, String[] topic) {
-        this.schema = schema;
-        this.forJson =
-                mappings.stream().takeWhile(mapping -> !mapping.readsCsv()).toList();
-        this.forCsv = forJson.size() < mappings.size() ? mappings.get(forJson.size()) : null;
-        this.ownFormat = ownFormat;
-        this.topic = topic;
-    }
-
-    /** Up to so many rows; null if nothing takes the payload. It may be called once. */
-    public @Nullable MessageRows read(byte[] sent, int maxRows) throws IOException {
+    public @Nullable MessageRows read(
+            List<MappedMessages> mappings,
+            TextReader.@Nullable Format ownFormat,
+            String[] topic,
+            byte[] sent,
+            int maxRows)
+            throws IOException {
+        parts.clear();
+        partOfRow.clear();
+        needTime.clear();
         byte[] payload = withoutFinalNuls(sent);
-        boolean jsonTakesAll =
-                forJson.stream().anyMatch(mapping -> !mapping.json().hasConditions());
+        int forJson = 0;
+        boolean jsonTakesAll = false;
+        while (forJson < mappings.size() && !mappings.get(forJson).readsCsv()) {
+            jsonTakesAll |= !mappings.get(forJson++).json().hasConditions();
+        }
+        MappedMessages forCsv = forJson < mappings.size() ? mappings.get(forJson) : null;
         // Another reader would pass over the mappings, and could find other values in it.
-        boolean meantAsJson = !forJson.isEmpty()
-                && (opensAsJson(payload) || (forCsv == null && ownFormat == TextReader.Format.NDJSON));
-        List<JsonNode> documents = List.of();
+        boolean ownJson = forCsv == null && ownFormat == TextReader.Format.NDJSON;
+        int documents = DeviceJson.MISSING;
         try {
-            documents = forJson.isEmpty() ? documents : DeviceJson.parse(payload);
+            documents = forJson == 0 ? documents : json.parse(payload);
         } catch (SuretyException notJson) {
-            if (jsonTakesAll || meantAsJson) {
+            if (jsonTakesAll || ownJson || opensAsJson(payload)) {
                 throw notJson;
             }
         }
-        documents.forEach(document -> readDocument(document, maxRows));
-        if (!parts.isEmpty() || jsonTakesAll) {
-            return new MessageRows(joinParts(), needTime);
-        } else if (forCsv != null && !meantAsJson) {
-            Chunk chunk = forCsv.readCsv(topic, payload, maxRows);
+        for (int index = 0; index < json.size(documents); index++) {
+            // On a device's topic the rest are statuses. On the stream's own, everything gets a verdict.
+            for (MappedJson.Row row :
+                    MappedJson.rowsOf(json, json.child(documents, index), mappings, ownFormat != null)) {
+                if (partOfRow.size() < maxRows) {
+                    add(row, ownFormat, topic);
+                }
+            }
+        }
+        boolean anyMapped = parts.size() > (parts.contains(null) ? 1 : 0);
+        if (anyMapped || jsonTakesAll) {
+            return new MessageRows(parts.size() == 1 ? chunkOf(parts.getFirst()) : joinParts(), needTime);
+        } else if (forCsv != null && !(forJson > 0 && opensAsJson(payload))) {
+            Chunk chunk = csvReaders
+                    .computeIfAbsent(forCsv, _ -> new Messages(schema, forCsv.options(topic)))
+                    .read(TextReader.Format.CSV, payload, maxRows, rows -> forCsv.supply(topic, rows));
             needTime.set(0, chunk.rows(), forCsv.arrivalTime());
             return new MessageRows(chunk, needTime);
+        } else if (ownFormat == null) {
+            return null;
         }
-        return ownFormat == null
-                ? null
-                : new MessageRows(new Messages(schema).read(ownFormat, payload, maxRows), needTime);
+        ownReader = ownReader != null ? ownReader : new Messages(schema);
+        return new MessageRows(ownReader.read(ownFormat, payload, maxRows), needTime);
     }
 
     /** A program in C may send its string's final NUL, or the rest of its buffer. Text with NULs inside may be UTF-16. */
@@ -96,77 +113,65 @@ public final class MessageReader {
         return text.startsWith("{") || text.startsWith("[");
     }
 
-    /** Each item goes to the first mapping that reads it. Anything but an array is its own one item. */
-    private void readDocument(JsonNode document, int maxRows) {
-        List<JsonNode> items = document.isArray() ? document.valueStream().toList() : List.of(document);
-        BitSet taken = new BitSet();
-        List<Found> found = new ArrayList<>();
-        for (MappedMessages mapping : forJson) {
-            mapping.json().take(document, items, taken).forEach(row -> found.add(new Found(mapping, row)));
-        }
-        // On a device's topic the rest are statuses. On the stream's own, everything gets a verdict.
-        for (int item = 0; ownFormat != null && item < items.size(); item++) {
-            if (!taken.get(item)) {
-                found.add(new Found(null, new MappedJson.Row(item, items.get(item), "")));
-            }
-        }
-        found.sort(Comparator.comparingInt(each -> each.row.item()));
-        for (Found each : found.subList(0, Math.min(found.size(), maxRows - rows))) {
-            if (each.mapping == null) {
-                addUnmapped(each.row.document());
-            } else {
-                add(each.mapping, each.row);
-            }
-        }
-    }
-
-    private void add(MappedMessages mapping, MappedJson.Row row) {
-        Part part = parts.computeIfAbsent(mapping, _ -> new Part(mapping.newRows(topic), new ArrayList<>()));
-        mapping.json().read(row, part.rows);
-        needTime.set(rows, mapping.arrivalTime());
-        part.places.add(rows++);
-    }
-
-    private void addUnmapped(JsonNode item) {
-        if (unmapped == null) {
-            unmapped = new Part(new RowBuilder(schema, TextOptions.DEFAULTS, 0), new ArrayList<>());
-        }
-        unmapped.places.add(rows++);
-        unmapped.rows.begin(rows);
-        if (ownFormat == TextReader.Format.CSV) {
-            unmapped.rows.refuseRow("the row is JSON that fits no mapping, on a topic for CSV", "");
-        } else if (item.isObject()) {
-            MappedJson.fillByNames(unmapped.rows, item);
+    private void add(MappedJson.Row row, TextReader.@Nullable Format ownFormat, String[] topic) {
+        MappedMessages mapping = row.mapping();
+        RowBuilder rows = partFor(mapping, topic);
+        if (mapping != null) {
+            mapping.json().read(json, row, rows);
+            needTime.set(partOfRow.size(), mapping.arrivalTime());
         } else {
-            unmapped.rows.refuseRow("the row is not a JSON object", "");
+            rows.begin(partOfRow.size() + 1L);
+            if (ownFormat == TextReader.Format.CSV) {
+                rows.refuseRow("the row is JSON that fits no mapping, on a topic for CSV", "");
+            } else if (json.isObject(row.document())) {
+                MappedJson.fillByNames(json, rows, row.document());
+            } else {
+                rows.refuseRow("the row is not a JSON object", "");
+            }
+            rows.end();
         }
-        unmapped.rows.end();
+        partOfRow.add(mapping);
+    }
+
+    private RowBuilder partFor(@Nullable MappedMessages mapping, String[] topic) {
+        RowBuilder rows = jsonBuilders.get(mapping);
+        if (rows == null) {
+            rows = new RowBuilder(schema, mapping == null ? TextOptions.DEFAULTS : mapping.options(topic), 0);
+            jsonBuilders.put(mapping, rows);
+        }
+        if (!parts.contains(mapping)) {
+            parts.add(mapping);
+            rows.restart(new DecimalMarks(TextOptions.DecimalMark.UNSTATED, null, schema));
+            if (mapping != null) {
+                mapping.supply(topic, rows);
+            }
+        }
+        return rows;
+    }
+
+    private Chunk chunkOf(@Nullable MappedMessages part) {
+        return Objects.requireNonNull(jsonBuilders.get(part)).takeChunk();
     }
 
     private Chunk joinParts() {
-        @Nullable ReadingBatch[] source = new ReadingBatch[rows];
-        int[] indexInSource = new int[rows];
-        List<Verdicts.Run> invalid = new ArrayList<>();
-        for (Part part : Stream.concat(parts.values().stream(), Stream.ofNullable(unmapped))
-                .toList()) {
-            Chunk chunk = part.rows.takeChunk();
-            for (int reading = 0; reading < chunk.readings().size(); reading++) {
-                int row = part.places.get(chunk.rowOfReading()[reading]);
-                source[row] = chunk.readings();
-                indexInSource[row] = reading;
-            }
-            for (Verdicts.Run run : chunk.invalid()) {
-                int row = part.places.get(run.first());
-                invalid.add(new Verdicts.Run(row, row, run.verdict(), run.detail()));
-            }
-        }
+        int rows = partOfRow.size();
+        List<Chunk> chunks = parts.stream().map(this::chunkOf).toList();
+        int[] rowsTaken = new int[parts.size()];
+        int[] readingsTaken = new int[parts.size()];
         ReadingBatch readings = new ReadingBatch(schema, rows);
         int[] rowOfReading = new int[rows];
+        List<Verdicts.Run> invalid = new ArrayList<>();
         for (int row = 0; row < rows; row++) {
-            ReadingBatch from = source[row];
-            if (from != null) {
+            int part = parts.indexOf(partOfRow.get(row));
+            Chunk chunk = chunks.get(part);
+            int ownRow = rowsTaken[part]++;
+            int reading = readingsTaken[part];
+            if (reading < chunk.readings().size() && chunk.rowOfReading()[reading] == ownRow) {
                 rowOfReading[readings.size()] = row;
-                readings.addRow(from, indexInSource[row]);
+                readings.addRow(chunk.readings(), readingsTaken[part]++);
+            } else {
+                Verdicts.Run run = chunk.invalid().get(ownRow - reading);
+                invalid.add(new Verdicts.Run(row, row, run.verdict(), run.detail()));
             }
         }
         return new Chunk(

@@ -3,6 +3,7 @@ package io.surety.server.text;
 import io.surety.protocol.StreamSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,15 @@ public final class Messages {
 
     /** As {@link TextReader#read}, for a text's first rows. The next call overwrites the chunk's arrays. */
     public Chunk read(TextReader.Format format, byte[] message, int maxRows) throws IOException {
+        return read(format, message, maxRows, _ -> {});
+    }
+
+    /** @param constants gives new values to those of the options */
+    Chunk read(TextReader.Format format, byte[] message, int maxRows, Consumer<RowBuilder> constants)
+            throws IOException {
         Text text = Text.inMemory(format, message, options);
         rows.restart(new DecimalMarks(options.decimalMark(), text, schema));
+        constants.accept(rows);
         if (format == TextReader.Format.NDJSON) {
             try (NdjsonReadings json =
                     new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1)) {

@@ -407,7 +407,7 @@ final class RowBuilder {
         return shown.append(at < text.length() ? "...'" : "'").toString();
     }
 
-    private void setConstant(String name, String given) {
+    void setConstant(String name, String given) {
         String value = Spaces.strip(given);
         int column = column(name);
         if (column == IGNORED) {

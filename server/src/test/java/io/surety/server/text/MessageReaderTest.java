@@ -44,8 +44,13 @@ class MessageReaderTest {
         List<MappedMessages> mappings = stream.mqtt().stream()
                 .map(mapping -> new MappedMessages(mapping, stream.schema()))
                 .toList();
-        MessageRows rows = new MessageReader(stream.schema(), mappings, ownFormat, new String[] {"t"})
-                .read(payload.replace('\'', '"').getBytes(ISO_8859_1), 10);
+        MessageRows rows = new MessageReader(stream.schema())
+                .read(
+                        mappings,
+                        ownFormat,
+                        new String[] {"t"},
+                        payload.replace('\'', '"').getBytes(ISO_8859_1),
+                        10);
         if (rows == null) {
             return List.of(NOT_TAKEN);
         }

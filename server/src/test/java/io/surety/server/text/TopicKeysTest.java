@@ -28,8 +28,8 @@ class TopicKeysTest {
                 .streams()
                 .getFirst();
         List<MappedMessages> mappings = List.of(new MappedMessages(stream.mqtt().getFirst(), stream.schema()));
-        Chunk chunk = new MessageReader(stream.schema(), mappings, null, new String[] {"tele", " M 17 "})
-                .read("{\"ts\": 1, \"kwh\": 2}".getBytes(UTF_8), 10)
+        Chunk chunk = new MessageReader(stream.schema())
+                .read(mappings, null, new String[] {"tele", " M 17 "}, "{\"ts\": 1, \"kwh\": 2}".getBytes(UTF_8), 10)
                 .chunk();
 
         assertThat(chunk.readings().strings(1)[0]).isEqualTo("Oslo");

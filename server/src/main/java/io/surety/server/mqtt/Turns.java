@@ -1,0 +1,176 @@
+package io.surety.server.mqtt;
+
+import io.surety.query.manifest.StreamDefinition;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the messages that one loop has in hand. Past that, connections wait unread.
+ *
+ * <p>If all had equal shares of too little, all would fall behind together, and every reading would be late. So the newest
+ * readings go first, and those that are behind get only what is left over. Where time cannot make a reading late,
+ * connections go in the order in which they came. Used on the loop.
+ */
+final class Turns {
+    /** Those that are behind fill only this part of the room, so that the others do not queue behind them. */
+    private static final int BEHIND_DIVISOR = 4;
+
+    /** Nor do they get more in a tick, since the loop's own time may be what is short. */
+    private static final long BEHIND_BYTES_PER_TICK = 1 << 20;
+
+    private static final long SLIDE_MS = 1000;
+
+    /** Runs a task on the loop, in so many milliseconds. */
+    interface Timer {
+        void after(long delayMs, Runnable task);
+    }
+
+    /** One connection's standing. */
+    static final class Turn {
+        private final Runnable read;
+        private @Nullable StreamDefinition stream;
+        private long lagMs;
+        private @Nullable SequencedSet<Turn> line;
+        private long ticket;
+        /** About when its oldest unread reading was taken. */
+        private long takenAtMs;
+
+        Turn(Runnable read) {
+            this.read = read;
+        }
+
+        /** Notes the last reading that it sent. */
+        @SuppressWarnings("ReferenceEquality") // Storing it again would give the collector a card to scan.
+        void note(StreamDefinition of, long clockMs, long timeMs) {
+            if (stream != of) {
+                stream = of;
+            }
+            lagMs = timeMs < clockMs ? Math.clamp(clockMs - timeMs, 0, Integer.MAX_VALUE) : 0;
+        }
+
+        boolean waits() {
+            return line != null;
+        }
+
+        private boolean perishes() {
+            return stream != null && stream.wallClock() && stream.outage() == null;
+        }
+
+        private boolean isBehind(long ageMs) {
+            return stream != null && ageMs > SLIDE_MS + stream.schema().latenessMs() / 4;
+        }
+    }
+
+    private final long roomBytes;
+    private final Timer timer;
+    private final LongSupplier clockNs;
+    private final Consumer<String> holdOpen;
+    private final SequencedSet<Turn> patient = new LinkedHashSet<>();
+    private final SequencedSet<Turn> perishable = new TreeSet<>(
+            Comparator.<Turn>comparingLong(turn -> -turn.takenAtMs).thenComparingLong(turn -> turn.ticket));
+    private long heldBytes;
+    private long tickets;
+    private long tickedAtMs;
+    private boolean ticking;
+    private boolean patientWentLast;
+    private boolean calling;
+
+    /** @param holdOpen told of a stream whose readings are going late unread */
+    Turns(long roomBytes, Timer timer, LongSupplier clockNs, Consumer<String> holdOpen) {
+        this.roomBytes = roomBytes;
+        this.timer = timer;
+        this.clockNs = clockNs;
+        this.holdOpen = holdOpen;
+        tickedAtMs = nowMs();
+    }
+
+    /** Whether it may be read without joining a line. */
+    boolean admits(Turn turn) {
+        return heldBytes < roomBytes && !(turn.isBehind(turn.lagMs) && turn.perishes());
+    }
+
+    void take(long bytes) {
+        heldBytes += bytes;
+    }
+
+    void release(long bytes) {
+        heldBytes -= bytes;
+        if (!calling && !(patient.isEmpty() && perishable.isEmpty())) {
+            calling = true;
+            timer.after(0, () -> {
+                calling = false;
+                callWaiting();
+            });
+        }
+    }
+
+    void join(Turn turn) {
+        leave(turn);
+        turn.takenAtMs = nowMs() - turn.lagMs;
+        turn.ticket = tickets++;
+        turn.line = turn.perishes() ? perishable : patient;
+        turn.line.add(turn);
+        tickSoon();
+    }
+
+    void leave(Turn turn) {
+        if (turn.line != null) {
+            turn.line.remove(turn);
+            turn.line = null;
+        }
+    }
+
+    private void tickSoon() {
+        if (!ticking && !(patient.isEmpty() && perishable.isEmpty())) {
+            ticking = true;
+            timer.after(Math.max(0, tickedAtMs + Ticks.TICK_MS - nowMs()), this::tick);
+        }
+    }
+
+    private void tick() {
+        callWaiting();
+        long mostBytes = Math.min(roomBytes / BEHIND_DIVISOR, heldBytes + BEHIND_BYTES_PER_TICK);
+        while (heldBytes < mostBytes && !perishable.isEmpty()) {
+            call(perishable.getFirst());
+        }
+        tickedAtMs = nowMs();
+        Turn oldest = patient.isEmpty() ? null : patient.getFirst();
+        if (oldest != null && oldest.stream != null && oldest.isBehind(tickedAtMs - oldest.takenAtMs)) {
+            holdOpen.accept(oldest.stream.name());
+        }
+        ticking = false;
+        tickSoon();
+    }
+
+    private void callWaiting() {
+        long nowMs = nowMs();
+        for (Turn next; heldBytes < roomBytes && (next = next(nowMs)) != null; ) {
+            call(next);
+        }
+    }
+
+    private void call(Turn turn) {
+        leave(turn);
+        turn.read.run();
+    }
+
+    private @Nullable Turn next(long nowMs) {
+        boolean perishableMayGo =
+                !perishable.isEmpty() && !perishable.getFirst().isBehind(nowMs - perishable.getFirst().takenAtMs);
+        patientWentLast = !patient.isEmpty() && !(patientWentLast && perishableMayGo);
+        if (patientWentLast) {
+            return patient.getFirst();
+        }
+        return perishableMayGo ? perishable.getFirst() : null;
+    }
+
+    private long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong());
+    }
+}
