@@ -144,7 +144,7 @@ final class Ramp {
                     0,
                     tolerant ? FALLBACK_ERROR : 0,
                     tolerant ? MIN_COVERAGE : 1);
-            TaskRecord record = new TaskRecord(task, trace, startSecond + 1, findings);
+            TaskRecord record = new TaskRecord(task, trace, startSecond + 1, settings.homeStep(), findings);
             Results.Builder request =
                     Results.of(api.urls(), api.credentials(), name).from(startSecond + 1);
             Consumer<Results.Line> consumer = timeline.follow(name).andThen(record::add);
@@ -221,7 +221,7 @@ final class Ramp {
         progress.accept("checking every label, global median and row");
         AnswerCheck check = new AnswerCheck(ledger, records, startSecond + 1, lastEnd, findings);
         check.checkGlobals();
-        check.checkRows(settings.windowSeconds(), settings.homeStep());
+        check.checkRows(settings.windowSeconds());
         findings.examples().forEach(example -> progress.accept("WRONG: " + example));
         Report report = new Report();
         report.put("scenario", settings.scenario());

@@ -73,7 +73,7 @@ public final class Session implements AutoCloseable {
                 new Schedule(trace, settings.delivery(), settings.batchPlugs(), startSecond, Long.MAX_VALUE);
         feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally));
         for (Task task : voltline.tasks()) {
-            records.add(new TaskRecord(task, trace, firstEnd, findings));
+            records.add(new TaskRecord(task, trace, firstEnd, settings.homeStep(), findings));
             // Asking from too early also checks where the task starts.
             subscribe(task, firstEnd - 10, firstEnd, Results.RowMode.CHANGES, records.getLast()::add);
         }
@@ -135,7 +135,7 @@ public final class Session implements AutoCloseable {
         progress.accept("checking the global medians and counts");
         check.checkGlobals();
         progress.accept("checking the rows of " + (settings.homeStep() == 1 ? "every home" : "a sample of the homes"));
-        check.checkRows(settings.windowSeconds(), settings.homeStep());
+        check.checkRows(settings.windowSeconds());
         return findings;
     }
 

@@ -23,6 +23,10 @@ public record Voltline(
         int partitions,
         double silentRankError) {
     private static final int HOUR_SECONDS = 3600;
+    private static final int USUAL_REMEMBER_SECONDS = 600;
+
+    /** Longer than any trace takes to send a reading again. */
+    private static final int LEAST_REMEMBER_SECONDS = 60;
 
     /** With a day of 24 windows. */
     public Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds, boolean fixedRanges) {
@@ -76,8 +80,13 @@ public record Voltline(
         return text;
     }
 
+    /** For a benchmark. With a short window it remembers no longer than that, or a large fleet would fill the disks. */
     public String manifest(String clock, Profile profile) {
         String text = manifest(clock);
+        if (windowSeconds < USUAL_REMEMBER_SECONDS) {
+            int seconds = Math.max(LEAST_REMEMBER_SECONDS, windowSeconds);
+            text = replace(text, "    ahead: ", "    remember: " + seconds + "s\n    ahead: ");
+        }
         return switch (profile) {
             // This fleet shrinks by design, and a hold would wait for the plugs that have gone.
             case SURGE -> replace(text, "outage: ", "# outage: ");

@@ -164,15 +164,24 @@ public final class Trace {
     public void addReadings(long second, int fromPlug, int toPlug, ReadingBatch batch) {
         int[] loads = new int[toPlug - fromPlug];
         loads(second, fromPlug, toPlug, loads);
-        for (int plug : sendingOrder(second, fromPlug, toPlug)) {
+        int first = batch.size();
+        batch.resize(first + loads.length);
+        long[] times = batch.longs(PlugStream.TIME);
+        long[] homes = batch.longs(PlugStream.HOME);
+        long[] plugs = batch.longs(PlugStream.PLUG);
+        long[] values = batch.longs(PlugStream.LOAD);
+        int[] order = profile == Profile.SHUFFLED ? sendingOrder(second, fromPlug, toPlug) : null;
+        int row = first;
+        for (int at = 0; at < loads.length; at++) {
+            int plug = order == null ? fromPlug + at : order[at];
             if (loads[plug - fromPlug] != SILENT) {
-                int row = batch.addRow();
-                batch.longs(PlugStream.TIME)[row] = timeMs(plug, second);
-                batch.longs(PlugStream.HOME)[row] = homeIds[plug];
-                batch.longs(PlugStream.PLUG)[row] = plugIds[plug];
-                batch.longs(PlugStream.LOAD)[row] = loads[plug - fromPlug];
+                times[row] = timeMs(plug, second);
+                homes[row] = homeIds[plug];
+                plugs[row] = plugIds[plug];
+                values[row++] = loads[plug - fromPlug];
             }
         }
+        batch.truncate(row);
     }
 
     /** Those plugs, silent ones too, in the order in which {@link #addReadings} takes them. */

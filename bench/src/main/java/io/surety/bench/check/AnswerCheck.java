@@ -12,8 +12,8 @@ public record AnswerCheck(SavedLoads saved, List<TaskRecord> records, long first
         new GlobalCheck(saved, firstEnd, lastEnd, findings).check(records);
     }
 
-    /** Checks the row of every {@code homeStep}th home in every result, against the median that the result gave. */
-    public void checkRows(long plugWindowSeconds, int homeStep) {
+    /** Checks the row of every home that was kept in every result, against the median that the result gave. */
+    public void checkRows(long plugWindowSeconds) {
         List<TaskRecord> outliers = records.stream()
                 .filter(record -> record.task().shape() == Task.Shape.OUTLIERS)
                 .toList();
@@ -23,7 +23,7 @@ public record AnswerCheck(SavedLoads saved, List<TaskRecord> records, long first
                         .toArray())
                 .toList();
         new FleetOutliers(saved, plugWindowSeconds, firstEnd, thresholds)
-                .forEachHome(home -> home % homeStep == 0, (home, above, plugs) -> {
+                .forEachHome(home -> outliers.stream().anyMatch(record -> record.rows().keeps(home)), (home, above, plugs) -> {
                     for (int index = 0; index < above.length; index++) {
                         checkHome(outliers.get(index), home, above[index], plugs);
                     }

@@ -6,9 +6,14 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
-/** Every outlier row of every result of one task, kept as each home's changes. Results are numbered from 0. */
+/**
+ * The outlier rows of every result of one task, kept as the changes of each home that will be checked. Results are numbered
+ * from 0. A line may have millions of rows, and a tree of them would stop the sender for its collector.
+ */
 final class RowHistory {
     /** Where a home's recorded row differs from the true one. */
     interface Difference {
@@ -16,37 +21,56 @@ final class RowHistory {
     }
 
     private final Long2IntOpenHashMap homeOfId = new Long2IntOpenHashMap();
-    /** For each home, triples of result, above and plugs. No plugs means no row. */
+    private final int homeStep;
+
+    /** For each kept home, triples of result, above and plugs. No plugs means no row. */
     private final IntArrayList[] changes;
 
-    RowHistory(Trace trace) {
+    /** The homes that have a row in the line at hand. */
+    private final BitSet seen = new BitSet();
+
+    /** Keeps every {@code homeStep}th of the first so many homes. */
+    RowHistory(Trace trace, int homes, int homeStep) {
+        this.homeStep = homeStep;
         homeOfId.defaultReturnValue(-1);
-        for (int home = 0; home < trace.homeCount(); home++) {
+        for (int home = 0; home < homes; home++) {
             homeOfId.put(trace.homeId(trace.firstPlug(home)), home);
         }
         changes = Stream.generate(() -> IntArrayList.of(-1, 0, 0))
-                .limit(trace.homeCount())
+                .limit(Math.ceilDiv(homes, homeStep))
                 .toArray(IntArrayList[]::new);
     }
 
-    /** Takes in a result's line, which has every row if it is whole. */
-    void add(int result, JsonNode line, boolean whole, Consumer<String> problems) {
-        BitSet seen = new BitSet();
-        for (JsonNode row : line.required("rows")) {
-            int home = homeOfId.get(row.required(0).asLong());
-            int above = row.required(1).asInt();
-            int plugs = row.required(2).asInt();
+    boolean keeps(int home) {
+        return home % homeStep == 0;
+    }
+
+    /** Reads the array of a result's rows, at whose start the parser stands. */
+    void addRows(int result, JsonParser rows, Consumer<String> problems) {
+        while (rows.nextToken() == JsonToken.START_ARRAY) {
+            long id = next(rows).getLongValue();
+            int above = next(rows).getIntValue();
+            int plugs = next(rows).getIntValue();
+            double share = next(rows).getDoubleValue();
+            if (rows.nextToken() != JsonToken.END_ARRAY) {
+                throw new IllegalStateException("the row of home " + id + " has over four columns");
+            }
+            int home = homeOfId.get(id);
             if (home < 0 || seen.get(home)) {
-                problems.accept("the home of row " + row + " is unknown or has another row");
+                problems.accept("the home " + id + " is unknown or has another row");
                 continue;
             }
-            if (plugs < 1 || row.required(3).asDouble() != (double) above / plugs) {
-                problems.accept("the share in row " + row + " is not above / plugs");
+            if (plugs < 1 || share != (double) above / plugs) {
+                problems.accept("the share of home " + id + ", " + share + ", is not above / plugs");
             }
             seen.set(home);
             set(home, result, above, plugs);
         }
-        for (JsonNode key : line.path("removed")) {
+    }
+
+    /** Takes in the rest of that result's line, which had every row if it is whole. */
+    void finish(int result, JsonNode removed, boolean whole, Consumer<String> problems) {
+        for (JsonNode key : removed) {
             int home = homeOfId.get(key.required(0).asLong());
             if (home < 0 || seen.get(home)) {
                 problems.accept("the removed home " + key + " is unknown or has a row");
@@ -54,14 +78,15 @@ final class RowHistory {
                 set(home, result, 0, 0);
             }
         }
-        for (int home = seen.nextClearBit(0); whole && home < changes.length; home = seen.nextClearBit(home + 1)) {
+        for (int home = seen.nextClearBit(0); whole && home < homeOfId.size(); home = seen.nextClearBit(home + 1)) {
             set(home, result, 0, 0);
         }
+        seen.clear();
     }
 
-    /** Compares a home's rows with the true ones, which are indexed by result. */
+    /** Compares a kept home's rows with the true ones, which are indexed by result. */
     void compare(int home, int[] above, int[] plugs, Difference difference) {
-        IntArrayList triples = changes[home];
+        IntArrayList triples = changes[home / homeStep];
         int at = 0;
         for (int result = 0; result < plugs.length; result++) {
             while (at + 3 < triples.size() && triples.getInt(at + 3) <= result) {
@@ -73,8 +98,16 @@ final class RowHistory {
         }
     }
 
+    private static JsonParser next(JsonParser parser) {
+        parser.nextToken();
+        return parser;
+    }
+
     private void set(int home, int result, int above, int plugs) {
-        IntArrayList triples = changes[home];
+        if (!keeps(home)) {
+            return;
+        }
+        IntArrayList triples = changes[home / homeStep];
         if (triples.peekInt(1) != above || triples.peekInt(0) != plugs) {
             triples.add(result);
             triples.add(above);

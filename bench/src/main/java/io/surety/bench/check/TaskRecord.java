@@ -1,5 +1,7 @@
 package io.surety.bench.check;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.JsonParser;
 import io.surety.client.Results;
 import io.surety.workload.Trace;
 import java.util.ArrayList;
@@ -19,12 +21,12 @@ public final class TaskRecord implements Answers {
     private final RowHistory rows;
     private JsonNode onlyRow = MissingNode.getInstance();
 
-    /** The task's first result must be for the window_end {@code firstEnd}. */
-    public TaskRecord(Task task, Trace trace, long firstEnd, Findings findings) {
+    /** The task's first result must be for the window_end {@code firstEnd}. It keeps the rows of every {@code homeStep}th home. */
+    public TaskRecord(Task task, Trace trace, long firstEnd, int homeStep, Findings findings) {
         this.task = task;
         this.firstEnd = firstEnd;
         this.findings = findings;
-        rows = new RowHistory(trace);
+        rows = new RowHistory(trace, task.shape() == Task.Shape.OUTLIERS ? trace.homeCount() : 0, homeStep);
     }
 
     /** Takes the next result, and throws if it is out of order. */
@@ -34,11 +36,11 @@ public final class TaskRecord implements Answers {
             throw new IllegalStateException(
                     task.name() + " gave the result for " + line.windowEnd() + " in place of " + windowEnd);
         }
-        JsonNode json = JsonMapper.shared().readTree(line.json());
         Consumer<String> problems = problem -> findings.add(task, windowEnd, problem);
+        JsonNode json = read(line.json(), problems);
         JsonNode median;
         if (task.shape() == Task.Shape.OUTLIERS) {
-            rows.add(answers.size(), json, line.whole(), problems);
+            rows.finish(answers.size(), json.path("removed"), line.whole(), problems);
             median = json.required("globals").path("fleet_median");
         } else {
             JsonNode given = json.required("rows");
@@ -70,6 +72,23 @@ public final class TaskRecord implements Answers {
 
     RowHistory rows() {
         return rows;
+    }
+
+    /** Outliers' rows go straight into the history, and are left out. */
+    private JsonNode read(String line, Consumer<String> problems) {
+        ObjectNode fields = JsonMapper.shared().createObjectNode();
+        try (JsonParser parser = JsonMapper.shared().createParser(line)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                parser.nextToken();
+                if (name.equals("rows") && task.shape() == Task.Shape.OUTLIERS) {
+                    rows.addRows(answers.size(), parser, problems);
+                } else {
+                    fields.set(name, parser.readValueAsTree());
+                }
+            }
+        }
+        return fields;
     }
 
     private static Answer.Label label(JsonNode quality) {

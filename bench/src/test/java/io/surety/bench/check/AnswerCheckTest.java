@@ -96,7 +96,7 @@ class AnswerCheckTest {
 
     @Test
     void aGapIsRefused() {
-        TaskRecord record = new TaskRecord(tasks.getFirst(), trace, FIRST_END, new Findings());
+        TaskRecord record = new TaskRecord(tasks.getFirst(), trace, FIRST_END, 1, new Findings());
         assertThatIllegalStateException()
                 .isThrownBy(() -> record.add(new Results.Line(FIRST_END + 1, "{}", true, Instant.EPOCH)));
     }
@@ -108,7 +108,7 @@ class AnswerCheckTest {
     private List<String> check(String spoiledTask, Consumer<ObjectNode> spoil) {
         Findings findings = new Findings();
         List<TaskRecord> records = tasks.stream()
-                .map(task -> new TaskRecord(task, trace, FIRST_END, findings))
+                .map(task -> new TaskRecord(task, trace, FIRST_END, 1, findings))
                 .toList();
         for (TaskRecord record : records) {
             for (long end = FIRST_END; end <= LAST_END; end++) {
@@ -121,7 +121,7 @@ class AnswerCheckTest {
         }
         AnswerCheck check = new AnswerCheck(new Ledger(trace), records, FIRST_END, LAST_END, findings);
         check.checkGlobals();
-        check.checkRows(WINDOW_SECONDS, 1);
+        check.checkRows(WINDOW_SECONDS);
         return findings.examples();
     }
 
