@@ -109,6 +109,7 @@ final class Member {
         formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
         control.start(this::placeControlReplica);
+        links.consensus().setLull(pace::isLull);
         links.consensus().setWarm(false);
         platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }

@@ -303,7 +303,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** The bytes of a snapshot that is not to be stored here. */
     byte[] state() {
-        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.packedBytes() + spills.heapBytes()))
+        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.likelyWrittenBytes() + spills.heapBytes()))
                 .putByte(Formats.VERSION)
                 .putVarint(neededBytes())
                 .putSigned(store.closedThrough());

@@ -19,8 +19,8 @@ public interface Disk {
     /** A whole file, or null if there is none. It has {@link DiskFile#readOrZeros zeros} where it cannot be read. */
     byte @Nullable [] read(String path);
 
-    /** Writes a whole file durably, without blocking. A crash leaves either the old content or the new. */
-    CompletableFuture<Void> replace(String path, byte[] content);
+    /** Writes a whole file, from pieces, durably and without blocking. A crash leaves either the old content or the new. */
+    CompletableFuture<Void> replace(String path, byte[]... content);
 
     /** Deletes a file or a directory tree, if it exists. Power loss may bring it back. */
     void delete(String path);

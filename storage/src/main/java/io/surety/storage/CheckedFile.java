@@ -1,5 +1,7 @@
 package io.surety.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.surety.platform.Crc32c;
 import io.surety.platform.Disk;
 import io.surety.protocol.bytes.ByteReader;
@@ -23,9 +25,9 @@ public final class CheckedFile {
 
     private CheckedFile() {}
 
-    /** The content may come in pieces. */
+    /** The content may come in pieces, which are not copied and must not change. */
     public static CompletableFuture<Void> write(Disk disk, String path, int formatVersion, byte[]... content) {
-        return disk.replace(path, wrap(formatVersion, content));
+        return disk.replace(path, enveloped(formatVersion, content).toArray(byte[][]::new));
     }
 
     /** Null if the file is absent or damaged. Throws if it is intact but has another format version. */
@@ -44,11 +46,15 @@ public final class CheckedFile {
     public static byte[] wrap(int formatVersion, byte[]... content) {
         ByteWriter out = new ByteWriter(
                 Arrays.stream(content).mapToInt(piece -> piece.length).sum() + ENVELOPE_BYTES);
-        out.putInt(MAGIC).putInt(formatVersion);
-        for (byte[] piece : content) {
-            out.putRaw(piece, 0, piece.length);
-        }
-        return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
+        enveloped(formatVersion, content).forEach(piece -> out.putRaw(piece, 0, piece.length));
+        return out.finish();
+    }
+
+    private static List<byte[]> enveloped(int formatVersion, byte[][] content) {
+        List<byte[]> pieces = new ArrayList<>(List.of(content));
+        pieces.addFirst(new ByteWriter().putInt(MAGIC).putInt(formatVersion).toBytes());
+        pieces.add(new ByteWriter().putInt(Crc32c.ofAll(pieces)).toBytes());
+        return pieces;
     }
 
     /** As {@link #read} does, for a file whose bytes are in hand. */

@@ -1,5 +1,6 @@
 package io.surety.consensus.replica;
 
+import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -14,14 +15,28 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotTurns {
     private static final int PARTS_OF_HEAP = 32;
 
+    /** Making a larger one keeps its loop for over ten milliseconds. */
+    private static final long QUICK_BYTES = 4 << 20;
+
     private final long sharedBytes;
     private final Map<String, Long> sharing = new HashMap<>();
     private final SequencedSet<String> waiting = new LinkedHashSet<>();
     private long usedBytes;
     private @Nullable String alone;
+    private BooleanSupplier lull = () -> true;
 
     public SnapshotTurns(long heapBytes) {
         sharedBytes = heapBytes / PARTS_OF_HEAP;
+    }
+
+    /** Has large snapshots begin only while this holds, which must be often. */
+    public void waitFor(BooleanSupplier lull) {
+        this.lull = lull;
+    }
+
+    /** Whether one of about this size would be in the way of nothing now. */
+    boolean isGoodTimeFor(long bytes) {
+        return bytes <= QUICK_BYTES || lull.getAsBoolean();
     }
 
     /** Whether a group may begin one of about this size. If not, it keeps its place until {@link #end}, and asks again. */

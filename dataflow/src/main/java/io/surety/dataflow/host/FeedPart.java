@@ -142,6 +142,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     @Override
     public void wake() {
         if (!copier.copying()) {
+            pacer.review();
             host.wake();
         }
     }
@@ -190,6 +191,11 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         boolean awaited =
                 duty.first() && host.running().map(Operator::isAwaited).orElse(true);
         return !awaited && partition.closedThrough() <= position() + 1;
+    }
+
+    @Override
+    public boolean isAhead() {
+        return wiring.local() != null && partition.closedThrough() == position();
     }
 
     @Override

@@ -176,6 +176,8 @@ public final class OperatorHost<O extends Operator> {
             return false;
         }
         try {
+            // Not in the turn that made a slide, which goes before other operators' slides.
+            running().ifPresent(this::maybeSave);
             Run<O> current = started();
             O operator = current.operator;
 
@@ -183,8 +185,8 @@ public final class OperatorHost<O extends Operator> {
             if (!heap.hold(operator.heapBytes() + current.edges.heapBytes())) {
                 return false;
             }
-            if (checkpoints != null) {
-                checkpoints.maybeSave(operator);
+            if (!more) {
+                maybeSave(operator);
             }
             return more;
         } catch (OutOfRoomException | ViewTooLargeException refused) {
@@ -192,6 +194,12 @@ public final class OperatorHost<O extends Operator> {
         } catch (MissingSlidesException hole) {
             site.metHole();
             return false;
+        }
+    }
+
+    private void maybeSave(O operator) {
+        if (checkpoints != null) {
+            checkpoints.maybeSave(operator);
         }
     }
 

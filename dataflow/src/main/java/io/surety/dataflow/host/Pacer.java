@@ -1,5 +1,6 @@
 package io.surety.dataflow.host;
 
+import java.util.Optional;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Urgency;
 import io.surety.dataflow.load.Work;
@@ -21,6 +22,9 @@ final class Pacer {
 
         /** Whether readers wait at another replica. */
         boolean standsBy();
+
+        /** Whether its next slide has yet to close. */
+        boolean isAhead();
     }
 
     /** A slice that is put off as background work. On a full node that can be for a minute, so it must end with the reason. */
@@ -30,6 +34,11 @@ final class Pacer {
     private final long ownerId;
     private final Producer producer;
     private @Nullable Resting resting;
+
+    /** A slice that waits behind all that make results. It leaves its turn to a later one if its slide closes first. */
+    private @Nullable Runnable ahead;
+
+    private boolean hasTurnAhead;
 
     Pacer(PartLoop loop, long ownerId, Producer producer) {
         this.loop = loop;
@@ -44,20 +53,44 @@ final class Pacer {
             rest(slice);
             return;
         }
+        if (!spare && producer.caughtUp() && producer.isAhead()) {
+            queueAhead(slice);
+            return;
+        }
         Urgency urgency = spare || !producer.caughtUp()
                 ? Urgency.LOADING
                 : producer.standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
         loop.executeSlice(ownerId, spare ? new Work.Spare() : new Work.Task(ownerId), urgency, slice);
     }
 
-    /** Ends a rest if results have come to wait for the producer. */
+    /** Ends a slice's rest, or moves it up, if results have come to wait for the producer. */
     void review() {
+        if (!producer.isAhead()) {
+            takeAhead().ifPresent(this::queue);
+        }
         Resting needed = resting;
         if (needed != null && !producer.isSpare()) {
             resting = null;
             needed.timer().cancel();
             queue(needed.slice());
         }
+    }
+
+    private void queueAhead(Runnable slice) {
+        ahead = slice;
+        if (!hasTurnAhead) {
+            hasTurnAhead = true;
+            loop.executeSlice(ownerId, new Work.Task(ownerId), Urgency.AHEAD, () -> {
+                hasTurnAhead = false;
+                takeAhead().ifPresent(Runnable::run);
+            });
+        }
+    }
+
+    private Optional<Runnable> takeAhead() {
+        Optional<Runnable> slice = Optional.ofNullable(ahead);
+        ahead = null;
+        return slice;
     }
 
     /** A long rest is taken in parts, since it shrinks when the node has room again. */

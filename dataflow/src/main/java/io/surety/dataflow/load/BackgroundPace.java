@@ -26,6 +26,9 @@ public final class BackgroundPace {
     private static final long QUIET_BEFORE_MS = 80;
 
     private static final long QUIET_MS = 380;
+    /** A step that cannot be sliced begins within this long after that, so that it is over by the next close. */
+    private static final long LULL_MS = 250;
+
     private static final long SLIDE_MS = 1_000;
 
     private final Clock clock;
@@ -90,6 +93,13 @@ public final class BackgroundPace {
         long priceUs = Math.round(workMs * 1000 / (share() * cores));
         paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
         return outsideQuiet(backlogMs());
+    }
+
+    /** Whether a long step that began now would be least in the way of results. */
+    public boolean isLull() {
+        long closeMs = closeAtMs;
+        return closeMs == Long.MIN_VALUE
+                || Math.floorMod(clock.monotonicMs() - closeMs + QUIET_BEFORE_MS - QUIET_MS, SLIDE_MS) < LULL_MS;
     }
 
     /** Lengthens a rest that would end while results are being made. */

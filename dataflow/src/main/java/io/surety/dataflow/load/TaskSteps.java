@@ -84,7 +84,7 @@ final class TaskSteps {
         sinceLoading = switch (next.urgency) {
             case LOADING -> 0;
             case PROMPT -> Math.min(LOADING_DUE, sinceLoading + 1);
-            case AWAITED, STANDBY -> Math.min(LOADING_DUE, sinceLoading + SLICE_WEIGHT);
+            case AWAITED, STANDBY, AHEAD -> Math.min(LOADING_DUE, sinceLoading + SLICE_WEIGHT);
         };
         dueByPriority.values().removeIf(due -> due <= now);
         dueByPriority.put(next.priority, dueOf(next.priority, now));

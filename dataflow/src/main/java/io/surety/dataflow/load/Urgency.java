@@ -8,6 +8,8 @@ public enum Urgency {
     AWAITED,
     /** Another replica makes the same rows, and is asked first. */
     STANDBY,
+    /** It has made every slide that has closed, and gets ready for the next. */
+    AHEAD,
     /** It works through history that no result is waiting for. */
     LOADING
 }

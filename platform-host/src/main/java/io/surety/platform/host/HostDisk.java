@@ -112,7 +112,7 @@ final class HostDisk implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> replace(String path, byte[] content) {
+    public CompletableFuture<Void> replace(String path, byte[]... content) {
         Path file = resolve(path);
         Runnable work = () -> Io.run("replace", file, () -> replaceNow(file, content));
         CompletableFuture<Void> done = lastReplacements.compute(
@@ -123,10 +123,14 @@ final class HostDisk implements Disk {
         return done.whenComplete((value, failure) -> lastReplacements.remove(path, done));
     }
 
-    private void replaceNow(Path file, byte[] content) throws IOException {
+    private void replaceNow(Path file, byte[][] content) throws IOException {
         Path draft = newScratchPath();
         try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
-            HostFile.write(channel, 0, content, 0, content.length);
+            long position = 0;
+            for (byte[] piece : content) {
+                HostFile.write(channel, position, piece, 0, piece.length);
+                position += piece.length;
+            }
             channel.force(false);
             synchronized (names) {
                 createParent(file);

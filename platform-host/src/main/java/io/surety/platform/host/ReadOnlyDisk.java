@@ -36,7 +36,7 @@ public record ReadOnlyDisk(Path root) implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> replace(String path, byte[] content) {
+    public CompletableFuture<Void> replace(String path, byte[]... content) {
         throw new ReadOnlyFileSystemException();
     }
 

@@ -1,5 +1,6 @@
 package io.surety.platform.sim;
 
+import java.io.ByteArrayOutputStream;
 import io.surety.platform.Disk;
 import io.surety.platform.DiskFile;
 import io.surety.platform.Loop;
@@ -46,8 +47,10 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
-    public CompletableFuture<Void> replace(String path, byte[] content) {
-        byte[] copy = content.clone();
+    public CompletableFuture<Void> replace(String path, byte[]... content) {
+        ByteArrayOutputStream whole = new ByteArrayOutputStream();
+        Arrays.stream(content).forEach(whole::writeBytes);
+        byte[] copy = whole.toByteArray();
         events.trace(Arrays.hashCode(copy));
         lastReplacementUs = Math.max(lastReplacementUs, device().forceDoneUs());
         return finishAt(lastReplacementUs, () -> {

@@ -195,9 +195,9 @@ final class KeyIndex {
         slots.remove(id);
     }
 
-    /** Removes every id. */
-    void clear() {
-        slots.clear();
+    /** Removes every id, before so many are added. */
+    void clear(int expectedIds) {
+        slots.clear(expectedIds);
     }
 
     void dropTexts(int id) {

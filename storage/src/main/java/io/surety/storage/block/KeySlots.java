@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import io.surety.storage.HeapSize;
 import java.util.function.IntToLongFunction;
 
@@ -63,8 +64,9 @@ final class KeySlots {
         place(id);
     }
 
-    void clear() {
-        slots = new int[FEWEST_SLOTS];
+    /** Leaves room for so many ids, since each doubling loads every key again, in no order. */
+    void clear(int expectedIds) {
+        slots = new int[Math.max(FEWEST_SLOTS, HashCommon.nextPowerOfTwo(2 * expectedIds))];
         size = 0;
     }
 
