@@ -1,5 +1,8 @@
 package io.surety.ingest;
 
+import java.util.List;
+import io.surety.protocol.Verdicts;
+import io.surety.kernels.Kernels;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
@@ -42,6 +45,39 @@ final class LateRows {
         ids = new int[rows.length];
     }
 
+    /**
+     * The verdicts of a batch whose slides have closed, if each row comes after its key's newest reading; otherwise null. A
+     * sender that has fallen behind sends only such, and catches up only if they cost far less than saving. So nothing is copied.
+     *
+     * @param batch has rows, all valid
+     */
+    static @Nullable Verdicts ifAllLate(PartitionMachine machine, Details details, ReadingBatch batch, long clockMs) {
+        long[] timesMs = batch.longs(batch.schema().timeColumn());
+        long[] extremes = new long[2];
+        Kernels.best().extremes(timesMs, 0, batch.size(), extremes);
+        long oldest = StreamSchema.slideOf(extremes[0]);
+        long newest = StreamSchema.slideOf(extremes[1]);
+        String detail = lateDetail(machine, details, oldest, clockMs);
+        if (newest > Math.min(oldest + 1, machine.store().closedThrough())
+                || !detail.equals(lateDetail(machine, details, newest, clockMs))) {
+            return null;
+        }
+        HashKeyTable keys = machine.store().keys();
+        int[] ids = new int[batch.size()];
+        for (int from = 0; from < batch.size(); from += HashKeyTable.LOOKUP_ROWS) {
+            int to = Math.min(batch.size(), from + HashKeyTable.LOOKUP_ROWS);
+            keys.findAll(batch, from, to - from, ids);
+            for (int row = from; row < to; row++) {
+                if (ids[row] == HashKeyTable.ABSENT
+                        ? !machine.spec().keys().contains(batch.hashOf(row))
+                        : !keys.isAfterNewest(ids[row], timesMs[row], batch.sequenceOf(row))) {
+                    return null;
+                }
+            }
+        }
+        return new Verdicts(batch.size(), List.of(new Verdicts.Run(0, batch.size() - 1, Verdict.LATE, detail)));
+    }
+
     private static void sortBySlide(int[] rows, long[] timesMs) {
         for (int index = 1; index < rows.length; index++) {
             if (StreamSchema.slideOf(timesMs[rows[index]]) < StreamSchema.slideOf(timesMs[rows[index - 1]])) {
@@ -79,9 +115,8 @@ final class LateRows {
             Arrays.stream(requestRows, from, next).forEach(receipt::handBack);
             return;
         }
-        // The floor starts at the origin. Before a child's, its parent may have saved readings.
-        boolean forgotten = slide <= machine.forgottenThrough(clockMs)
-                || (slide <= store.floor() && slide > machine.spec().streamOrigin());
+        boolean forgotten = isForgotten(machine, slide, clockMs);
+        String lateDetail = lateDetail(machine, details, slide, clockMs);
         int[] suspects = findSuspects(from, next, forgotten);
         @Nullable Verdict[] found = new Verdict[next - from];
         if (suspects.length > 0) {
@@ -90,7 +125,7 @@ final class LateRows {
         for (int row = from; row < next; row++) {
             Verdict verdict = verdictOf(row, found[row - from]);
             String detail = switch (verdict) {
-                case LATE -> lateDetail(slide, forgotten);
+                case LATE -> lateDetail;
                 case CONFLICT -> details.conflict;
                 case INVALID -> details.wrongPartition;
                 default -> "";
@@ -99,8 +134,14 @@ final class LateRows {
         }
     }
 
-    private String lateDetail(long slide, boolean forgotten) {
-        if (!forgotten) {
+    private static boolean isForgotten(PartitionMachine machine, long slide, long clockMs) {
+        // The floor starts at the origin. Before a child's, its parent may have saved readings.
+        return slide <= machine.forgottenThrough(clockMs)
+                || (slide <= machine.store().floor() && slide > machine.spec().streamOrigin());
+    }
+
+    private static String lateDetail(PartitionMachine machine, Details details, long slide, long clockMs) {
+        if (!isForgotten(machine, slide, clockMs)) {
             return details.late;
         }
         boolean misdated = slide <= machine.spec().streamOrigin() - YEAR_SECONDS;

@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.protocol.Verdicts;
 import io.surety.ingest.Ruling.Finding;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
@@ -48,6 +49,7 @@ final class Submission {
 
     private final Desk desk;
     private final PartitionMachine machine;
+    private final int requestSize;
     private final Stamp stamp;
     private final long arrivalMs;
     private final CompletableFuture<Receipt> reply;
@@ -65,6 +67,7 @@ final class Submission {
     Submission(Desk desk, int rows, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
         this.desk = desk;
         this.machine = desk.machine;
+        this.requestSize = rows;
         this.stamp = stamp;
         this.arrivalMs = arrivalMs;
         this.reply = reply;
@@ -117,6 +120,11 @@ final class Submission {
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
         int lateCount = countBefore(openFromMs, timesMs, readings.size());
         if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(readings)) {
+            Verdicts allLate = LateRows.ifAllLate(machine, desk.details, readings, Math.max(arrivalMs, machine.clockMs()));
+            if (allLate != null && allLate.rows() == requestSize) {
+                reply.complete(new Receipt(allLate, List.of(), List.of()));
+                return;
+            }
             IntArrayList lateRows = new IntArrayList(lateCount);
             IntArrayList openRows = new IntArrayList(readings.size() - lateCount);
             for (int row = 0; row < readings.size(); row++) {

@@ -120,6 +120,21 @@ class PartitionTest {
     }
 
     @Test
+    void aBatchThatIsAllLateIsAnsweredAsItsRowsAreBesideADuplicate() {
+        stream.send(fleet(now, 3000));
+        stream.advance(7000);
+        ReadingBatch batch = fleet(now + 1000, 4000);
+        Verdicts alone = stream.send(batch);
+
+        batch.addRow(fleet(now, 1), 0);
+        Verdicts beside = stream.send(batch);
+
+        assertThat(alone.count(Verdict.LATE)).isEqualTo(4000);
+        assertThat(alone.runs()).containsExactly(beside.runs().getFirst());
+        assertThat(beside.of(4000)).isEqualTo(Verdict.DUPLICATE);
+    }
+
+    @Test
     void aFewLateRowsAmongManyGetTheSameVerdicts() {
         stream.send(plugs(new long[] {now, 1, 1, 5}, new long[] {now + 1000, 1, 1, 5}));
         stream.advance(6000);

@@ -102,12 +102,34 @@ public final class ReadingBatch {
 
     /** The slides of its rows, each once. */
     public List<Long> slides() {
-        long[] timesMs = longs(schema.timeColumn());
+        return slidesOf(longs(schema.timeColumn()), size);
+    }
+
+    /** The {@link #slides} of an encoded batch. It decodes no column past the time, and so does not check them. */
+    public static List<Long> slidesOf(StreamSchema schema, byte[] encoded) {
+        ByteReader in = new ByteReader(encoded);
+        long[] timesMs = new long[readRowCount(in)];
+        var _ = in.getVarint();
+        for (int column = 0; column <= schema.timeColumn(); column++) {
+            if (schema.columns().get(column).type().kind() == ColumnType.Kind.VARCHAR) {
+                PackedStrings.read(in, new String[timesMs.length], timesMs.length);
+                continue;
+            }
+            for (int left = schema.mayBeNull(column) ? 2 : 1; left > 0; left--) {
+                PackedLongs.read(in, timesMs, 0, timesMs.length);
+            }
+        }
+        return slidesOf(timesMs, timesMs.length);
+    }
+
+    private static List<Long> slidesOf(long[] timesMs, int rows) {
         Set<Long> slides = new LinkedHashSet<>();
-        for (int row = 0; row < size; row++) {
+        long last = Long.MIN_VALUE;
+        for (int row = 0; row < rows; row++) {
             long slide = StreamSchema.slideOf(timesMs[row]);
-            if (row == 0 || slide != StreamSchema.slideOf(timesMs[row - 1])) {
+            if (slide != last) {
                 slides.add(slide);
+                last = slide;
             }
         }
         return List.copyOf(slides);

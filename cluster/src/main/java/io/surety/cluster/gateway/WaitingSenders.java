@@ -1,5 +1,6 @@
 package io.surety.cluster.gateway;
 
+import java.util.concurrent.Future;
 import io.surety.cluster.partition.AwaitedSlides;
 import io.surety.control.ControlView;
 import io.surety.control.catalog.PartitionEntry;
@@ -11,7 +12,8 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,9 +78,7 @@ final class WaitingSenders {
 
         List<Long> slides() {
             try {
-                slides = slides == null
-                        ? ReadingBatch.decode(stream.schema(), batch).slides()
-                        : slides;
+                slides = slides == null ? ReadingBatch.slidesOf(stream.schema(), batch) : slides;
             } catch (MalformedBytesException _) {
                 slides = List.of();
             }
@@ -88,7 +88,7 @@ final class WaitingSenders {
 
     private final Links links;
     private final ControlView control;
-    private final List<Pending> pending = new ArrayList<>();
+    private final Deque<Pending> pending = new ArrayDeque<>();
     private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
     private final Map<Long, Spell> spells = new HashMap<>();
     private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
@@ -102,6 +102,10 @@ final class WaitingSenders {
     /** A batch counts as held up if its verdicts are slow, or if it is pushed back. */
     <T> CompletableFuture<T> watch(StreamEntry stream, int partition, byte[] batch, CompletableFuture<T> verdicts) {
         if (longestHoldMs(stream) > 0) {
+            // Kept until the next round, their bytes would be copied by the collector.
+            while (!pending.isEmpty() && pending.element().verdicts.state() == Future.State.SUCCESS) {
+                pending.remove();
+            }
             pending.add(new Pending(stream, partition, batch, verdicts));
             scheduleRound();
         }
