@@ -10,6 +10,8 @@ import io.surety.protocol.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResourceLimitsTest {
@@ -124,6 +126,47 @@ class ResourceLimitsTest {
         unfinished.getFirst().complete(new byte[1]);
         cluster.run(1000);
         assertThat(begun).containsExactly("first", "second");
+    }
+
+    @Test
+    void aLargeSnapshotWaitsForALullUnlessItsLogIsFilling() {
+        cluster.machine("a").setHeapBytes(256 << 20);
+        cluster.found();
+        TestCluster.Node node = cluster.node("a");
+        List<Byte> takenAt = new ArrayList<>();
+        Counter machine = new Counter() {
+            @Override
+            public CompletableFuture<byte[]> snapshot() {
+                takenAt.add(count);
+                return CompletableFuture.completedFuture(new byte[5 << 20]);
+            }
+        };
+        Group<Long> group = node.consensus()
+                .open(
+                        new GroupSpec("large", List.of("a"), true),
+                        machine,
+                        node.platform().workerLoop(0));
+        IntConsumer logMegabytes = count -> IntStream.range(0, count).forEach(_ -> {
+            cluster.sim.await(group.propose(new byte[1 << 20]));
+            cluster.run(100);
+        });
+        cluster.run(500);
+        while (takenAt.isEmpty()) {
+            logMegabytes.accept(1);
+        }
+
+        // Its unit of log is 8 MiB, where a small state's would be 4.
+        logMegabytes.accept(5);
+        node.consensus().setLull(() -> false);
+        logMegabytes.accept(7);
+        assertThat(takenAt).hasSize(1);
+        node.consensus().setLull(() -> true);
+        cluster.run(500);
+        assertThat(takenAt).hasSize(2);
+
+        node.consensus().setLull(() -> false);
+        logMegabytes.accept(17);
+        assertThat(takenAt).hasSize(3);
     }
 
     @Test

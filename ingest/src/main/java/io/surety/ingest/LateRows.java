@@ -1,17 +1,17 @@
 package io.surety.ingest;
 
-import java.util.List;
-import io.surety.protocol.Verdicts;
 import io.surety.kernels.Kernels;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

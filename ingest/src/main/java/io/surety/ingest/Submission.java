@@ -1,6 +1,5 @@
 package io.surety.ingest;
 
-import io.surety.protocol.Verdicts;
 import io.surety.ingest.Ruling.Finding;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
@@ -8,6 +7,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
 import io.surety.storage.MissingSlidesException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -120,7 +120,8 @@ final class Submission {
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
         int lateCount = countBefore(openFromMs, timesMs, readings.size());
         if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(readings)) {
-            Verdicts allLate = LateRows.ifAllLate(machine, desk.details, readings, Math.max(arrivalMs, machine.clockMs()));
+            Verdicts allLate =
+                    LateRows.ifAllLate(machine, desk.details, readings, Math.max(arrivalMs, machine.clockMs()));
             if (allLate != null && allLate.rows() == requestSize) {
                 reply.complete(new Receipt(allLate, List.of(), List.of()));
                 return;

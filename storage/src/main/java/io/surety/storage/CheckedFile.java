@@ -1,12 +1,12 @@
 package io.surety.storage;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.surety.platform.Crc32c;
 import io.surety.platform.Disk;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -23,11 +23,14 @@ public record AnswerCheck(SavedLoads saved, List<TaskRecord> records, long first
                         .toArray())
                 .toList();
         new FleetOutliers(saved, plugWindowSeconds, firstEnd, thresholds)
-                .forEachHome(home -> outliers.stream().anyMatch(record -> record.rows().keeps(home)), (home, above, plugs) -> {
-                    for (int index = 0; index < above.length; index++) {
-                        checkHome(outliers.get(index), home, above[index], plugs);
-                    }
-                });
+                .forEachHome(
+                        home -> outliers.stream()
+                                .anyMatch(record -> record.rows().keeps(home)),
+                        (home, above, plugs) -> {
+                            for (int index = 0; index < above.length; index++) {
+                                checkHome(outliers.get(index), home, above[index], plugs);
+                            }
+                        });
     }
 
     private void checkHome(TaskRecord record, int home, int[] above, int[] plugs) {

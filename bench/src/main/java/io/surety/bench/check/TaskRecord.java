@@ -1,16 +1,16 @@
 package io.surety.bench.check;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.core.JsonParser;
 import io.surety.client.Results;
 import io.surety.workload.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** All that a subscriber was told by one task. One thread adds to it; others may read it once that has stopped. */
 public final class TaskRecord implements Answers {

@@ -86,7 +86,9 @@ public final class ShardRun {
         try (Sink sink = awaitStream();
                 UsageMeter meter = new UsageMeter(api, meteredUrls, METER_INTERVAL);
                 Feeder feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally))) {
-            plan.tasks(shard).forEach(task -> records.add(new TaskRecord(task, trace, plan.firstEnd(), plan.homeStep(), findings)));
+            plan.tasks(shard)
+                    .forEach(task ->
+                            records.add(new TaskRecord(task, trace, plan.firstEnd(), plan.homeStep(), findings)));
             progress.accept(trace.plugCount() + " plugs are ready, " + (plan.startSecond() - nowSecond()) + " s early");
             feeder.limitPlugs(plan.plugsSent(trace));
             feeder.start();
@@ -174,8 +176,7 @@ public final class ShardRun {
         boolean finished = problems.isEmpty();
         if (finished) {
             WallClock.sleepUntil(plan.endSecond() + QUIET_SECONDS);
-            new AnswerCheck(ledger, records, plan.firstEnd(), plan.lastEnd(), findings)
-                    .checkRows(plan.windowSeconds());
+            new AnswerCheck(ledger, records, plan.firstEnd(), plan.lastEnd(), findings).checkRows(plan.windowSeconds());
         }
         problems.addAll(findings.examples());
         ShardRecord.Outcome outcome = new ShardRecord.Outcome(

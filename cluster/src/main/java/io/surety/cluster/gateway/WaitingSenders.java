@@ -1,6 +1,5 @@
 package io.surety.cluster.gateway;
 
-import java.util.concurrent.Future;
 import io.surety.cluster.partition.AwaitedSlides;
 import io.surety.control.ControlView;
 import io.surety.control.catalog.PartitionEntry;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.surety.consensus.replica;
 
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.surety.dataflow.host;
 
-import java.util.Optional;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Urgency;
 import io.surety.dataflow.load.Work;
 import io.surety.platform.Loop;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link FeedPart}'s slices of work their place on its loop, by who waits for them. */

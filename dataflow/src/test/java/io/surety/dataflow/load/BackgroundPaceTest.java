@@ -42,6 +42,16 @@ class BackgroundPaceTest {
     }
 
     @Test
+    void everySecondHasALullFarFromItsClose() {
+        assertThat(pace.isLull()).isTrue();
+        pace.expectClose(0);
+        for (int atMs = 0; atMs < 3_000; atMs += 50) {
+            assertThat(pace.isLull()).isEqualTo(atMs % 1000 >= 300 && atMs % 1000 < 550);
+            simulation.runFor(50);
+        }
+    }
+
+    @Test
     void noStepBeginsWhileAResultIsBeingMade() {
         pace.expectClose(500);
         long closeAtMs = clock.monotonicMs() + 500;

@@ -1,9 +1,9 @@
 package io.surety.platform.sim;
 
-import java.io.ByteArrayOutputStream;
 import io.surety.platform.Disk;
 import io.surety.platform.DiskFile;
 import io.surety.platform.Loop;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -477,7 +477,9 @@ public final class BlockStore implements BlockSource {
 
     /** About what {@link #write} takes. A buffer that grew to that size would be copied several times. */
     public long likelyWrittenBytes() {
-        return packedBytes() + placedBytes() / 2 + (long) keys.idLimit() * schema.keyColumns().size() * Long.BYTES;
+        return packedBytes()
+                + placedBytes() / 2
+                + (long) keys.idLimit() * schema.keyColumns().size() * Long.BYTES;
     }
 
     /** Writes everything but the blocks. */

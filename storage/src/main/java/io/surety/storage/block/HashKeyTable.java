@@ -250,7 +250,8 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void reindex() {
-        index.clear((int) Arrays.stream(newestMs, 0, idLimit).filter(ms -> ms != FREE).count());
+        index.clear((int)
+                Arrays.stream(newestMs, 0, idLimit).filter(ms -> ms != FREE).count());
         freeIds.clear();
         for (int id = 0; id < idLimit; id++) {
             if (newestMs[id] == FREE) {

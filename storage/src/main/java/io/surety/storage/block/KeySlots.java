@@ -1,7 +1,7 @@
 package io.surety.storage.block;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntToLongFunction;
 
 /**
