@@ -18,6 +18,9 @@ final class Spiller {
     /** However cheap their tiles are, one snapshot writes all loose readings, and one entry may close them all. */
     private static final int MOST_LOOSE = 1 << 25;
 
+    /** A listed reading takes the heap of more than so many in tiles. */
+    private static final int TILED_ROWS_TO_A_LISTED = 4;
+
     private final BlockStore store;
     private final Spills spills;
     private final Judge judge;
@@ -30,6 +33,10 @@ final class Spiller {
 
     /** Held slides stay for long, so they are packed whatever the room. Before {@link Formats#ANY_SPILLS}, no others were. */
     void stowHeld(long through, Entry entry) {
+        if (store.listedRows() < store.looseRows() / TILED_ROWS_TO_A_LISTED) {
+            // Tiles are small already. Packing costs more than saving did, so a late close would make the next one later.
+            return;
+        }
         Room room = entry.room();
         boolean maySpill = entry.version() >= Formats.SPILLS && entry.version() < Formats.ANY_SPILLS;
         boolean tight = maySpill

@@ -93,18 +93,6 @@ class DenseSecondsTest implements Partition.Listener {
     }
 
     @Test
-    void aHoldPacksListedSecondsAndLeavesTilesAlone() {
-        PartitionMachine machine = machine();
-        apply(machine, entryOf(machine, batchOf(0, KEYS, row -> row, _ -> 7)));
-        apply(machine, entryOf(machine, batchOf(2000, 90, row -> 1024L * row, _ -> 7)));
-
-        machine.store().packThrough(3, false, true);
-
-        assertThat(machine.store().packedRowsIn(1)).isZero();
-        assertThat(machine.store().packedRowsIn(3)).isEqualTo(90);
-    }
-
-    @Test
     void aFewRowsThatWidenEveryTilePassTheRoomByOneTileAtMost() {
         PartitionMachine machine = machine();
         assertThat(apply(machine, entryOf(machine, batchOf(0, KEYS, row -> row, _ -> 0))))

@@ -31,6 +31,15 @@ class OutageTest {
     private TestStream stream = live(1, 0);
 
     @Test
+    void aHoldDoesNotPackSecondsThatAreInTiles() {
+        run(30, _ -> PLUGS_A_SECOND);
+        run(15, _ -> 700);
+
+        assertThat(partition().hold()).isNotNull();
+        assertThat(((PartitionMachine) stream.groups.getFirst().machine).store().packedBytes()).isZero();
+    }
+
+    @Test
     void aBacklogInAnyOrderIsSavedOnceAndItsSecondsCloseAfterTheLateness() {
         run(30, _ -> PLUGS_A_SECOND);
         long first = slide();

@@ -35,9 +35,6 @@ public final class BlockStore implements BlockSource {
     /** Larger slides are cached fewer at a time, and the one that was used last always. */
     private static final int CACHED_BYTES = 4 << 20;
 
-    /** About so many readings in tiles take the heap of one that is listed. */
-    private static final int TILED_ROWS_TO_A_LISTED = 4;
-
     /** The kinds of open readings that a snapshot's format has. */
     public enum Kinds {
         LISTED,
@@ -202,7 +199,6 @@ public final class BlockStore implements BlockSource {
 
     /**
      * Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed.
-     * Those that are nearly all in tiles are small already, and packing them costs more than saving them did.
      *
      * @param tight whether to make pages that are far from full too
      * @param mayListKeys false to replay a log from before {@link PackedKeys} had lists
@@ -210,10 +206,7 @@ public final class BlockStore implements BlockSource {
     public boolean packThrough(long slide, boolean tight, boolean mayListKeys) {
         boolean changed = false;
         for (long each : mayPack(tight).headSet(slide + 1)) {
-            SlideReadings readings = open.get(each);
-            if (readings.listedRows() >= readings.looseRows() / TILED_ROWS_TO_A_LISTED) {
-                changed |= readings.pack(tight, mayListKeys);
-            }
+            changed |= open.get(each).pack(tight, mayListKeys);
         }
         return changed;
     }
