@@ -17,7 +17,7 @@ public final class Benchmark {
     }
 
     /** After going live, for the change of clock and of subscribers to pass. */
-    private static final int SETTLE_SECONDS = 10;
+    public static final int SETTLE_SECONDS = 10;
     /** A trace under a manual clock ends this long before the present, so that the wall never holds it back. */
     private static final int PAST_SECONDS = 600;
 
@@ -26,12 +26,20 @@ public final class Benchmark {
     private final Site site;
     private final Consumer<String> progress;
     private final int latenessSeconds;
+    private final int settleSeconds;
     /** The nodes whose stages are timed. */
     private final List<Long> profiled;
 
     private final Report report = new Report();
 
-    private Benchmark(Settings settings, ClusterApi api, Site site, boolean stages, Consumer<String> progress) {
+    private Benchmark(
+            Settings settings,
+            ClusterApi api,
+            Site site,
+            boolean stages,
+            int settleSeconds,
+            Consumer<String> progress) {
+        this.settleSeconds = settleSeconds;
         profiled = stages ? site.localCluster().orElseThrow().pids() : List.of();
         this.settings = settings;
         this.api = api;
@@ -42,11 +50,15 @@ public final class Benchmark {
 
     public static Report run(Settings settings, Site site, Consumer<String> progress)
             throws IOException, InterruptedException {
-        return run(settings, site, false, progress);
+        return run(settings, site, false, SETTLE_SECONDS, progress);
     }
 
-    /** With {@code stages}, it also reports where the nodes' CPU goes. */
-    public static Report run(Settings settings, Site site, boolean stages, Consumer<String> progress)
+    /**
+     * With {@code stages}, it also reports where the nodes' CPU goes.
+     *
+     * @param settleSeconds from going live to the timing
+     */
+    public static Report run(Settings settings, Site site, boolean stages, int settleSeconds, Consumer<String> progress)
             throws IOException, InterruptedException {
         boolean nodesChange = settings.faults() > 0 || settings.scenario() == Scenario.RESIZE;
         if (stages
@@ -62,7 +74,7 @@ public final class Benchmark {
         }
         return settings.scenario() == Scenario.RAMP
                 ? Ramp.run(settings, site, progress)
-                : new Benchmark(settings, site.api(), site, stages, progress).run();
+                : new Benchmark(settings, site.api(), site, stages, settleSeconds, progress).run();
     }
 
     private Report run() throws IOException, InterruptedException {
@@ -109,7 +121,7 @@ public final class Benchmark {
         session.feed(Long.MAX_VALUE);
         session.goLive();
         session.subscribeAsSet();
-        long from = aligned(session, Session.nowSecond() + SETTLE_SECONDS);
+        long from = aligned(session, Session.nowSecond() + Math.max(SETTLE_SECONDS, settleSeconds));
         Silence silence = settings.scenario() == Scenario.SILENCE ? new Silence(from, settings.seconds()) : null;
         if (silence != null) {
             session.add(silence);
@@ -141,7 +153,7 @@ public final class Benchmark {
             if (silence != null) {
                 WallClock.sleepUntil(silence.drainedSecond());
                 session.awaitResults(silence.drainedSecond() + SETTLE_SECONDS);
-                WallClock.sleepUntil(Session.nowSecond() + SETTLE_SECONDS);
+                WallClock.sleepUntil(Session.nowSecond() + Math.max(SETTLE_SECONDS, settleSeconds));
             }
             long until = aligned(
                     session,

@@ -60,6 +60,13 @@ final class BenchCommand implements Callable<Integer> {
     private @Nullable Integer fill;
 
     @Option(
+            names = "--settle",
+            paramLabel = "SECONDS",
+            description =
+                    "Live seconds before the timing: ${DEFAULT-VALUE} or more. Near capacity, that fills a window sooner than --fill.")
+    private int settleSeconds = Benchmark.SETTLE_SECONDS;
+
+    @Option(
             names = "--faults",
             paramLabel = "N",
             description = "Faults, in a live scenario. Default: 24 for faults, 63 for pairs, otherwise none.")
@@ -185,7 +192,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private Report run(Settings settings) throws IOException, InterruptedException {
         try (Site site = urls != null ? Site.remote(credentials.api(urls), settings) : startCluster()) {
-            return Benchmark.run(settings, site, stages, Progress::logWithTime);
+            return Benchmark.run(settings, site, stages, settleSeconds, Progress::logWithTime);
         }
     }
 

@@ -36,7 +36,8 @@ class OutageTest {
         run(15, _ -> 700);
 
         assertThat(partition().hold()).isNotNull();
-        assertThat(((PartitionMachine) stream.groups.getFirst().machine).store().packedBytes()).isZero();
+        assertThat(((PartitionMachine) stream.groups.getFirst().machine).store().packedBytes())
+                .isZero();
     }
 
     @Test

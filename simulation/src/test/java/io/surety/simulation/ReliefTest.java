@@ -16,6 +16,8 @@ import io.surety.control.planning.Steward;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.NodeLoad;
 import io.surety.mesh.Identity;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How the controller damps its steps against overload, on made-up surveys 2 s apart. */
 class ReliefTest {
@@ -81,6 +85,26 @@ class ReliefTest {
 
         survey(Scene.CALM, 60);
         assertThat(surveysToRestoreBackground()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void aTaskThatIsDueBeforeItsCloseCostsNoEqualItsReplicas(int priority, boolean givesWay) {
+        String manifest = """
+                streams:
+                  meters: {columns: {ts: TIMESTAMP, k: BIGINT, v: BIGINT}, time: ts, key: [k], lateness: 5s, max_rate: 100}
+                tasks:
+                  now:
+                    sql: SELECT MEDIAN(v) AS m FROM HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR) GROUP BY window_end
+                    contract: {quality: {rank_error: 0.001}, ceiling: 1s, priority: %d}
+                """.formatted(priority);
+        CatalogEdits.apply(draft, ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())));
+        List<TaskEntry> early = List.of(draft.map().task("now").orElseThrow());
+
+        survey(Scene.LATE, new Shortfall(early, early, List.of(background)), 20);
+
+        assertThat(lightened(background)).isTrue();
+        assertThat(lightened(tolerant)).isEqualTo(givesWay);
     }
 
     @Test
@@ -210,6 +234,10 @@ class ReliefTest {
             case LATE -> new Shortfall(both, both, lowest);
             case STARVED, SILENT -> new Shortfall(both, both, both);
         };
+        survey(scene, shortfall, times);
+    }
+
+    private void survey(Scene scene, Shortfall shortfall, int times) {
         double busy = scene == Scene.CALM ? 0.1 : 1;
         SortedMap<String, NodeLoad> nodes = new TreeMap<>();
         for (String node : backgroundCores == 0 ? List.<String>of() : List.of("a", "b", "c")) {

@@ -126,7 +126,7 @@ final class Relief {
                 .filter(each -> each.first() != null && each.plan().keyed() != null)
                 .filter(each -> overload.lightens(each.id())
                         ? next.contains(each) && mayDegrade(map, each, late)
-                        : starved.stream().anyMatch(other -> yields(each, other)))
+                        : starved.stream().anyMatch(other -> yields(each, other) && !isEarlyPeer(map, each, other)))
                 .min(WEAKEST_FIRST)
                 .filter(headroom::isShortFor)
                 .orElse(null);
@@ -159,6 +159,16 @@ final class Relief {
         return task.priority() < other.priority()
                 || (task.priority() == other.priority()
                         && task.definition().contract().fallback() != null);
+    }
+
+    /**
+     * A task that is due before its slide closes is late whenever its bound cannot be proven, which no CPU would mend. That
+     * must not cost an equal the replicas that carry it through a fault.
+     */
+    private static boolean isEarlyPeer(ClusterMap map, TaskEntry task, TaskEntry other) {
+        return task.priority() == other.priority()
+                && other.definition().contract().ceilingMs()
+                        <= map.stream(other.streamId()).orElseThrow().schema().latenessMs();
     }
 
     /** Only for keyed operators that are really late, since all other work already goes before them. */

@@ -39,6 +39,11 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     private boolean caughtUp;
     private boolean restoring;
 
+    /** The only replica that computed in an overload, until this one has loaded again or that one has failed. */
+    private @Nullable String soleSource;
+
+    private boolean standsIn;
+
     /** Nothing runs before the first {@link #update}. */
     public FeedPart(
             Hosting node, PartLoop loop, FeedId id, Job job, LocalBlocks partition, Wiring wiring, Duty firstDuty) {
@@ -75,6 +80,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             host.moveTo(claim());
         }
         restoring = !newer.lightened() && (copier.copying() || (restoring && !caughtUp));
+        watchSoleSource();
         copier.update(newer.lightened(), newer.stores(), finished() ? List.of() : newer.copiesFrom());
         if (copier.copying()) {
             startAt(Math.max(position(), resumePoint()));
@@ -177,7 +183,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     /** No result waits for a child that is being prepared, a replica in transit, or one that had only been copying. */
     @Override
     public boolean isSpare() {
-        return duty.pending() || ((restoring || duty.inTransit()) && !caughtUp);
+        return duty.pending() || (((restoring && !standsIn) || duty.inTransit()) && !caughtUp);
     }
 
     @Override
@@ -263,6 +269,19 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     @Override
     public void stopped() {
         startAt(resumePoint());
+    }
+
+    /** Loading in the background can take minutes on a busy node, and without that replica results wait for it. */
+    private void watchSoleSource() {
+        if (!restoring) {
+            boolean sole =
+                    duty.lightened() && !duty.stores() && !duty.copiesFrom().isEmpty();
+            soleSource = sole ? duty.copiesFrom().getFirst() : null;
+            standsIn = false;
+        } else if (soleSource != null && !node.links().peers().reachable(soleSource)) {
+            soleSource = null;
+            standsIn = true;
+        }
     }
 
     private OptionalLong olderBlocks() {

@@ -9,7 +9,7 @@ import io.surety.operators.keyed.index.Ranking;
 
 /**
  * Keeps the index and the rungs ready for a pivot's next moves. Most of that waits for idle time. A node may have none, so
- * each slide also owes a little, and a move that had to read blocks owes as much again.
+ * a slide that follows none owes a little, and a move that had to read blocks owes as much again.
  */
 final class Upkeep {
     /** The new slide again for a period's first layer, and one more so that a backlog shrinks. */
@@ -29,6 +29,7 @@ final class Upkeep {
     private long lastSlide = Long.MIN_VALUE;
     private long owedToIndex;
     private long owedToRungs;
+    private boolean hadIdleTime;
 
     Upkeep(WindowReadings window, long windowSeconds, Motion motion, IndexReader index, Rungs rungs) {
         this.window = window;
@@ -66,7 +67,8 @@ final class Upkeep {
     boolean pay(long pivot, long stretchesMissed, Slice slice) {
         if (window.through() != lastSlide) {
             lastSlide = window.through();
-            owedToIndex = stretchesMissed + (long) OWED_SLIDES * Bookmark.stretchesFor(window.idLimit());
+            owedToIndex = stretchesMissed + (hadIdleTime ? 0L : OWED_SLIDES) * Bookmark.stretchesFor(window.idLimit());
+            hadIdleTime = false;
             owedToRungs = owedToIndex;
         }
         while (owedToIndex > 0 || owedToRungs > 0 || rungs.isPartway()) {
@@ -88,6 +90,7 @@ final class Upkeep {
                 return true;
             }
         }
+        hadIdleTime = true;
         return false;
     }
 
