@@ -40,12 +40,13 @@ class LoadingSourceTest {
     @Test
     void replicasThatAreBeingRestoredHurryWhenTheFirstIsLost() {
         start(1);
-        live.run(60);
         live.cluster.machine(RESTARTED).setTaskCostUs(70_000);
         overload();
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).setTaskCostUs(0));
-        while (live.actions("restored low").isEmpty()) {
-            live.simulation.runFor(5);
+        for (int look = 0; live.actions("restored low").isEmpty(); look++) {
+            assertThat(look).isLessThan(10_000);
+            live.simulation.runFor(2);
+            live.status();
         }
         setCostAtTheOthers(30_000);
         live.cluster.machine(RESTARTED).kill();

@@ -39,7 +39,7 @@ class HardProfilesTest {
         Settings settings = RealCluster.settings(Scenario.FLAT_OUT, Profile.MOVING, 20_000, 30, 200);
         try (Site site = RealCluster.start(dir)) {
             Map<String, String> figures =
-                    Benchmark.run(settings, site, true, System.out::println).figures();
+                    Benchmark.run(settings, site, true, 0, System.out::println).figures();
             for (String stage : new String[] {"judging", "blocks", "counts", "keyed", "raft", "calls", "compiler"}) {
                 assertThat(Double.parseDouble(figures.get("ns_" + stage)))
                         .as(stage)

@@ -29,14 +29,14 @@ public final class SnapshotTurns {
         sharedBytes = heapBytes / PARTS_OF_HEAP;
     }
 
-    /** Has large snapshots begin only while this holds, which must be often. */
+    /** Has snapshots begin only while this holds, which must be often. */
     public void waitFor(BooleanSupplier lull) {
         this.lull = lull;
     }
 
-    /** Whether one of about this size would be in the way of nothing now. */
-    boolean isGoodTimeFor(long bytes) {
-        return bytes <= QUICK_BYTES || lull.getAsBoolean();
+    /** Even a small one's force stalls the log, so it waits for a lull unless it was asked for. */
+    boolean isGoodTimeFor(long bytes, boolean askedFor) {
+        return (askedFor && bytes <= QUICK_BYTES) || lull.getAsBoolean();
     }
 
     /** Whether a group may begin one of about this size. If not, it keeps its place until {@link #end}, and asks again. */
