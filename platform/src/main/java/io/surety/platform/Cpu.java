@@ -12,6 +12,9 @@ public interface Cpu {
         return 1;
     }
 
+    /** Puts the runtime's own work, such as compiling, behind the loops for a moment, where the system allows that. */
+    default void favourLoopsFor(long durationMs) {}
+
     /**
      * Runs a task here and now, and returns how long it held its thread.
      *

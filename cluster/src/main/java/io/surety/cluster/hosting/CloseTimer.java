@@ -11,8 +11,13 @@ final class CloseTimer {
     /** Long enough to have replaced a leader that fell silent before the close. */
     private static final long BEFORE_MS = 50;
 
-    /** Most results have been decided by then. */
-    private static final long AFTER_MS = 100;
+    /** Most results have been decided by then. A busier node takes longer, about in proportion. */
+    private static final long LEAST_AFTER_MS = 100;
+
+    private static final long AFTER_WHEN_FULL_MS = 350;
+
+    /** On a fuller machine, a compiler that gave way would hardly run. */
+    private static final double LEAST_IDLE_SHARE = 0.15;
 
     private static final long SLIDE_MS = 1_000;
 
@@ -36,11 +41,16 @@ final class CloseTimer {
 
     private void plan() {
         long nowMs = links.clock().nowMs();
+        long afterMs = Math.clamp(Math.round(AFTER_WHEN_FULL_MS * pace.ownShare()), LEAST_AFTER_MS, AFTER_WHEN_FULL_MS);
         long waitMs = SLIDE_MS;
         for (long latenessMs : nowMs == ClusterClock.UNKNOWN ? List.<Long>of() : latenessesMs) {
             long intoSpellMs = Math.floorMod(nowMs - latenessMs + BEFORE_MS, SLIDE_MS);
-            if (intoSpellMs < BEFORE_MS + AFTER_MS) {
-                links.consensus().watchLeadersFor(BEFORE_MS + AFTER_MS - intoSpellMs);
+            long leftMs = BEFORE_MS + afterMs - intoSpellMs;
+            if (leftMs > 0) {
+                links.consensus().watchLeadersFor(leftMs);
+                if (pace.idleShare() >= LEAST_IDLE_SHARE) {
+                    links.platform().cpu().favourLoopsFor(leftMs);
+                }
                 pace.expectClose(BEFORE_MS - intoSpellMs);
             }
             waitMs = Math.min(waitMs, SLIDE_MS - intoSpellMs);

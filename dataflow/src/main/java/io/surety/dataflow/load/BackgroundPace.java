@@ -38,6 +38,8 @@ public final class BackgroundPace {
     private volatile double spareShare = MOST_BUSY / 2;
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
     private volatile long closeAtMs = Long.MIN_VALUE;
+    private volatile double idleShare = 1;
+    private volatile double ownShare;
     private boolean ceilingNear;
     private double lastShare = spareShare;
 
@@ -49,13 +51,25 @@ public final class BackgroundPace {
 
     /** Takes in the CPU time that the whole process has used in a period, background work included, and how idle the machine was. Called on the main loop. */
     void measured(double processMs, double periodMs, double idleShare) {
-        double busyShare = Math.max(processMs / periodMs / cores, 1 - idleShare);
+        this.idleShare = idleShare;
+        ownShare = processMs / periodMs / cores;
+        double busyShare = Math.max(ownShare, 1 - idleShare);
         spareShare = MOST_BUSY - Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
         // What was done on a full node is rested for sooner once there is room.
         double cheaper = Math.min(1, lastShare / share());
         long nowUs = clock.monotonicMs() * 1000;
         paidUpAtUs.updateAndGet(atUs -> atUs <= nowUs ? atUs : nowUs + Math.round((double) (atUs - nowUs) * cheaper));
         lastShare = share();
+    }
+
+    /** The share of its cores that this process has lately used. */
+    public double ownShare() {
+        return ownShare;
+    }
+
+    /** The share of the machine that nobody has lately used. */
+    public double idleShare() {
+        return idleShare;
     }
 
     private double share() {

@@ -13,6 +13,7 @@ final class HostCpu implements Cpu {
     private static final Path KERNEL_TIMES = Path.of("/proc/stat");
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final JvmThreads jvmThreads = new JvmThreads();
     private long allTicks;
     private long idleTicks;
 
@@ -47,6 +48,11 @@ final class HostCpu implements Cpu {
         allTicks += all;
         idleTicks += idle;
         return all <= 0 ? 1 : (double) idle / (double) all;
+    }
+
+    @Override
+    public void favourLoopsFor(long durationMs) {
+        jvmThreads.holdBackFor(durationMs);
     }
 
     @Override

@@ -19,6 +19,11 @@ final class Libc {
     static final MethodHandle ADVISE =
             link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final int PRIO_PROCESS = 0;
+    private static final MethodHandle GET_PRIORITY =
+            link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle SET_PRIORITY =
+            link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle STRERROR = link("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
     private static final MethodHandle STRLEN = link("strlen", FunctionDescriptor.of(JAVA_LONG, ADDRESS));
 
@@ -32,6 +37,24 @@ final class Libc {
             return new String(bytes, Charset.forName(System.getProperty("native.encoding"), Charset.defaultCharset()));
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call strerror", e);
+        }
+    }
+
+    /** On Linux each thread has its own. */
+    static int nicenessOf(int thread) {
+        try {
+            return (int) GET_PRIORITY.invokeExact(PRIO_PROCESS, thread);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call getpriority", e);
+        }
+    }
+
+    /** Says whether that was allowed. */
+    static boolean setNiceness(int thread, int niceness) {
+        try {
+            return (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, niceness) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call setpriority", e);
         }
     }
 
