@@ -3,6 +3,8 @@ package io.surety.bench;
 import io.surety.bench.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +15,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One fault at a time: each node is paused, then each is killed and restarted, and so on. Pairs are also emptied. */
 final class Faults {
@@ -47,8 +48,11 @@ final class Faults {
             throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(settings.seed());
         boolean pairs = settings.scenario() == Scenario.PAIRS;
-        List<List<Integer>> victims = victims(cluster.urls().size(), pairs);
         int count = settings.faults();
+        int nodes = cluster.urls().size();
+        List<List<Integer>> victims = pairs
+                ? pairs(nodes, Math.ceilDiv(count, Blow.values().length), random)
+                : IntStream.range(0, nodes).mapToObj(List::of).toList();
         for (int fault = 0; fault < count; fault++) {
             // A fault costs most when it strikes at a close, so every other one is aimed there.
             Thread.sleep(REST);
@@ -79,13 +83,17 @@ final class Faults {
         Thread.sleep(REST);
     }
 
-    private static List<List<Integer>> victims(int nodes, boolean pairs) {
-        return IntStream.range(0, nodes)
+    /** Every pair in order, or a sample if that would be too many. */
+    private static List<List<Integer>> pairs(int nodes, int most, SplittableRandom random) {
+        List<List<Integer>> pairs = IntStream.range(0, nodes)
                 .boxed()
-                .flatMap(one -> pairs
-                        ? IntStream.range(one + 1, nodes).mapToObj(other -> List.of(one, other))
-                        : Stream.of(List.of(one)))
-                .toList();
+                .flatMap(one -> IntStream.range(one + 1, nodes).mapToObj(other -> List.of(one, other)))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (most >= pairs.size()) {
+            return pairs;
+        }
+        Collections.shuffle(pairs, random);
+        return pairs.subList(0, most);
     }
 
     /** The phase to blame for the delay of a slide that closed at this time. */
