@@ -7,6 +7,7 @@ import io.surety.ingest.hold.SilentHomes;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Objects;
 
 /**
  * For one term as leader under {@code keys: silent}, closes each held second on time for the homes that owe it nothing, and all
@@ -49,13 +50,7 @@ final class EarlyCloser {
         }
         SilentHold hold = machine.early().present();
         LongSet before = hold == null ? LongSet.of() : hold.silent();
-        LongSet open = slide <= machine.lateThrough()
-                ? LongSet.of()
-                : SilentHomes.mayOwe(
-                        store,
-                        rhythms(),
-                        debtsOf(slide),
-                        inDoubt ? machine.early().knownHomes() : before);
+        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(debtsOf(slide), before, inDoubt);
         busy = true;
         proposer.hurry(
                 new Command.CloseEarly(
@@ -90,6 +85,17 @@ final class EarlyCloser {
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }
+    }
+
+    private LongSet mayOwe(Debts debts, LongSet silentBefore, boolean inDoubt) {
+        double below = Objects.requireNonNull(machine.timing().outage()).below();
+        if (!inDoubt && !SilentHomes.lacksMore(rolls.of(debts), debts, below)) {
+            return SilentHomes.mayOwe(store, rhythms(), debts, silentBefore);
+        }
+        LongSet homes =
+                SilentHomes.mayOwe(store, rhythms(), debts, machine.early().knownHomes());
+        homes.addAll(SilentHomes.lapsed(store, debts));
+        return homes;
     }
 
     private Debts debtsOf(long slide) {

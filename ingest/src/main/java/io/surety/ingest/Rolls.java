@@ -66,12 +66,17 @@ final class Rolls {
         long givenUp = full ? Long.MAX_VALUE : context.givenUpThrough();
         // The keys that an earlier open second waits for have not left.
         long waitsSince = habits().judgedSince(store.closedThrough() + 1);
+        RecentCounts before = RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0);
         long readings = habits().readingsIn(slide);
+        // One that has closed early for all who are missing counts as having what is usual.
+        if (readings < before.mean() && machine.early().refusesAllThatItLacks(slide)) {
+            readings = (long) Math.ceil(before.mean());
+        }
         return new Roll(
                 habits().rhythms().census(knownAfter(), Math.min(since, waitsSince)),
                 full ? Roll.Keys.settled(keys.reported()) : keys,
                 readings,
-                RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0),
+                before,
                 !full && readings < allowances.allowance(slide),
                 Math.min(habits().closed().nextFilled(slide), nextOpenOrFull(slide)),
                 machine.holds().backlog().lastAtMs());

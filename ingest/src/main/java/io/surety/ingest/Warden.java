@@ -79,7 +79,7 @@ final class Warden {
         if (silent != null) {
             earlyCloser.closeNext(false, onCommit);
             // Once the oldest second is no longer short, closing for good is quicker.
-            if (hold != null && hold.owing() > 0) {
+            if (hold != null && wakeAtMs == Long.MAX_VALUE) {
                 earlyCloser.settleDrained(silent);
             }
         }

@@ -90,6 +90,32 @@ class EarlyCloseTest {
         drain(first, back, 700, HOMES);
     }
 
+    @Test
+    void soDoesASecondThatIsOvertakenInAHold() {
+        long first = run(20, 800);
+        long overtaken = run(1, 1);
+        run(10, 800);
+
+        drain(overtaken, overtaken + 1, 1, 800);
+        drain(first, slide(), 800, HOMES);
+        run(15, HOMES);
+        assertThat(partition.hold()).isNull();
+    }
+
+    @Test
+    void noSecondIsHeldForReadingsThatItWouldRefuse() {
+        long first = run(20, 800);
+        long gap = run(2, 1);
+        run(10, 800);
+        drain(gap, gap + 1, 1, 800);
+        run(15, 800);
+        assertThat(straggler(gap + 1, 5)).isEqualTo(Verdict.LATE);
+
+        drain(first, slide(), 800, HOMES);
+        run(15, HOMES);
+        assertThat(partition.hold()).isNull();
+    }
+
     /** Returns the first of those seconds. */
     private long run(int seconds, int homes) {
         long first = slide();

@@ -28,7 +28,7 @@ function silence({ silent, key_column: column }) {
 export const holds = (streams) =>
   streams
     .filter((stream) => stream.held && isDeclared(stream))
-    .map(({ name, held }) => `${silence(held)}Stream ${name} holds ${held.last - held.first + 1} s open for a backlog. The first closes by ${time(held.until * 1000)}.`);
+    .map(({ name, held: hold }) => `${silence(hold)}Stream ${name} holds ${hold.last - hold.first + 1} s open for a backlog. The first closes by ${time(hold.until * 1000)}.`);
 
 const COLUMNS = {
   stream: (stream) => stream.name,

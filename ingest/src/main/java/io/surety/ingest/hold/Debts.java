@@ -31,6 +31,8 @@ public final class Debts {
     private final BitSet owing = new BitSet();
     /** The keys that were due, and have not been silent for long enough to tell. */
     private final BitSet undecided = new BitSet();
+    /** Those that never skip, and have left too short a gap to owe it. */
+    private final BitSet lapsed = new BitSet();
 
     private final List<Gap> pastFence = new ArrayList<>();
     private final long[] soughtAtHeirs;
@@ -83,6 +85,10 @@ public final class Debts {
         return undecided;
     }
 
+    BitSet lapsed() {
+        return lapsed;
+    }
+
     public int owingHomes() {
         return owingByHome.size();
     }
@@ -124,6 +130,8 @@ public final class Debts {
             firm |= !gap.rhythm.skips();
         } else if (next == Long.MAX_VALUE) {
             undecided.set(gap.id);
+        } else if (!gap.rhythm.skips()) {
+            lapsed.set(gap.id);
         }
     }
 }

@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -109,6 +111,21 @@ public final class EarlyCloses implements EarlyBlocks {
     /** They take in what a child has of its parent's held slides. */
     public Sightings sightings() {
         return new Sightings(store, this::parentsBlock);
+    }
+
+    /** Whether a slide has closed early for every key that it lacks, so that holding it can gain nothing. */
+    public boolean refusesAllThatItLacks(long slide) {
+        SilentHold hold = present();
+        if (hold == null || slide <= store.closedThrough() || slide > hold.through()) {
+            return false;
+        }
+        Homes homes = new Homes(store.schema());
+        BitSet here = sightings().keysIn(slide);
+        int[] lacking = IntStream.range(0, store.keys().idLimit())
+                .filter(id -> !here.get(id) && store.keys().hasReadingPast(id, store.floor()))
+                .toArray();
+        return lacking.length > 0
+                && Arrays.stream(lacking).noneMatch(id -> hold.awaits(homes.of(store.keys(), id), slide));
     }
 
     /** Call it after each entry. */

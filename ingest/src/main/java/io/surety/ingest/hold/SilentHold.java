@@ -103,6 +103,11 @@ public final class SilentHold {
                 .sorted());
     }
 
+    /** Whether one of its slides is open for a home that is no newcomer. */
+    boolean awaits(long home, long slide) {
+        return spellsOf(home).stream().anyMatch(spell -> spell.isOpenIn(slide) && spell.gainedAtMs != UNDECIDED);
+    }
+
     /** Call it for the home of each new key. */
     public void meet(long home) {
         if (known.add(home)) {

@@ -20,6 +20,18 @@ public final class SilentHomes {
                 && 2.0 * (double) roll.keys().owing() >= roll.before().mean() - (double) roll.readings();
     }
 
+    /** Whether a second would be short by its count even if every key that may owe it reported. */
+    public static boolean lacksMore(Roll own, Debts debts, double below) {
+        long most = own.readings() + own.keys().owing() + debts.undecided().cardinality();
+        return own.hasRoom()
+                && (own.before().isFarUnder(most, below, 1) || own.before().isSuddenFall(most, below));
+    }
+
+    /** Those with a key that never skips, and is missing from a second though it does not owe it. */
+    public static LongSet lapsed(BlockStore store, Debts debts) {
+        return homesOf(store, debts.lapsed().stream());
+    }
+
     public static LongSet owing(BlockStore store, Debts debts) {
         return homesOf(store, debts.owing().stream());
     }
