@@ -52,6 +52,9 @@ final class Member {
     /** For about this long after its start, the just-in-time compiler takes one of a node's cores. */
     private static final long COMPILING_MS = 25_000;
 
+    /** One that took long to catch up has yet to compile its live work, and to fill its heap. */
+    private static final long SETTLING_MS = 15_000;
+
     private static final long WARM_UP_POLL_MS = 250;
     private static final long CATCH_UP_POLL_MS = 500;
 
@@ -67,6 +70,7 @@ final class Member {
     private long standbyVersion = -1;
     private boolean sweptDisk;
     private boolean warm;
+    private long settledAtMs;
 
     Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
         this.formation = formation;
@@ -152,7 +156,7 @@ final class Member {
     private void warmUp() {
         Loop loop = services.links().platform().mainLoop();
         loop.when(waitingFor(_ -> {}), reasons -> {
-            if (reasons.isEmpty()) {
+            if (reasons.isEmpty() && nowMs() >= settledAtMs) {
                 warm = true;
                 services.links().consensus().setWarm(true);
             } else {
@@ -168,9 +172,14 @@ final class Member {
             if (reasons.isEmpty() && wasWhole) {
                 loop.when(services.feeds().secure(), _ -> control().joining().caughtUp());
             } else {
+                settledAtMs = nowMs() + SETTLING_MS;
                 loop.schedule(CATCH_UP_POLL_MS, () -> awaitCatchUp(reasons.isEmpty()));
             }
         });
+    }
+
+    private long nowMs() {
+        return services.links().platform().clock().monotonicMs();
     }
 
     private CompletableFuture<List<String>> waitingFor(Consumer<String> onShortage) {

@@ -139,7 +139,7 @@ final class Reader {
 
     private byte[] lineOf(ResultLines result, Selection rows) {
         if (!buildsOnLastSent()) {
-            return result.line(rows, wantsChanges() ? ResultQuery.Rows.ALL : query.rows());
+            return wantsChanges() ? result.firstLine(rows) : result.line(rows, query.rows());
         }
         return sum == null ? result.line(rows, ResultQuery.Rows.CHANGES) : result.line(rows, sum);
     }

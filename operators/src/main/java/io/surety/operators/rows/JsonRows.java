@@ -25,6 +25,8 @@ final class JsonRows {
 
     private static final int SAMPLED_ROWS = 64;
 
+    private static final int ROWS_A_PIECE = 1024;
+
     private record Field(String name, List<? extends byte @Nullable []> items) {}
 
     private final Growth growth;
@@ -50,6 +52,20 @@ final class JsonRows {
                 field(
                         ",\"withheld\":",
                         changes.removedKeys().stream().filter(withheld).map(this::renderKey)));
+    }
+
+    /** Writes {@code "rows":[...]}. It keeps no object for each row, since the collector would copy them all in one pause. */
+    void writeOnce(List<Row> rows, ByteWriter json) {
+        Stream<byte[]> pieces = IntStream.range(0, Math.ceilDiv(rows.size(), ROWS_A_PIECE))
+                .map(piece -> piece * ROWS_A_PIECE)
+                .mapToObj(from -> {
+                    ByteWriter piece = new ByteWriter();
+                    for (Row row : rows.subList(from, Math.min(rows.size(), from + ROWS_A_PIECE))) {
+                        JsonValues.write(piece.size() == 0 ? piece : piece.putByte(','), render(row));
+                    }
+                    return piece.toBytes();
+                });
+        writeFields(json, field("\"rows\":", pieces));
     }
 
     /** Refuses at once what would keep the view's other readers waiting until most of it had been rendered. */

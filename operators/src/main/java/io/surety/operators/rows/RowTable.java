@@ -194,8 +194,11 @@ final class RowTable {
                 .toList();
     }
 
-    /** The rows that start with some columns, as they were when the changes were last taken. */
+    /** The rows that start with some columns, as they were when the changes were last taken. Read them before the next change. */
     List<Row> takenRows(Row prefix, Growth growth) {
+        if (prefix.width() == 0 && added.isEmpty() && takenNumbers.isEmpty()) {
+            return rows();
+        }
         IntStream numbers =
                 prefix.width() == keyCount ? IntStream.of(rows.find(prefix)) : IntStream.range(0, rows.limit());
         Stream<Row> unchanged = numbers.filter(number ->

@@ -59,6 +59,19 @@ public final class Selection {
         withRendered(rows -> rows.write(out));
     }
 
+    /** The same, for a subscriber who wants only changes from then on. */
+    public void writeAllOnce(ByteWriter out) {
+        if (rendered != null || prefix.width() > 0) {
+            writeAll(out);
+            return;
+        }
+        growth.write(() -> {
+            List<Row> rows = source.takenRows(prefix);
+            json.foreseeLineOf(rows);
+            json.writeOnce(rows, out);
+        });
+    }
+
     /**
      * Writes {@code "rows":[...],"removed":[...],"withheld":[...]}.
      *

@@ -28,8 +28,11 @@ public final class MarkingPacer {
     /** A new marking would drop what the last found. That takes one collection to prepare and four mixed ones. */
     private static final int COLLECTIONS_BETWEEN = 5;
 
-    /** With less, G1's own threshold would be passed at once. */
-    private static final int MIN_FREE_PERCENT = 15;
+    /** Room for the growth until the next marking. With less, a pause would have to grow the heap. */
+    private static final int MIN_FREE_PERCENT = 25;
+
+    /** A smaller heap grows in small steps, and leaves some of its free space unused. */
+    private static final long POPULATED_FROM_BYTES = 1 << 30;
 
     private static final int MAX_FREE_PERCENT = 60;
 
@@ -46,6 +49,7 @@ public final class MarkingPacer {
 
     private final long maxHeapBytes;
     private long liveBytes;
+    private long committedBytes;
     private int polls;
     private long collectionsAtMarking = -COLLECTIONS_BETWEEN;
 
@@ -76,6 +80,9 @@ public final class MarkingPacer {
                             // Returns when the marking has ended.
                             System.gc();
                             pacer.marked(youngCollections());
+                        }
+                        if (setsFree && pacer.hasGrownLarge(Runtime.getRuntime().totalMemory())) {
+                            HeapPages.populate();
                         }
                     };
                     var _ = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("surety-pacer", true))
@@ -116,6 +123,12 @@ public final class MarkingPacer {
         liveBytes = oldBytes;
         polls = 0;
         return true;
+    }
+
+    private boolean hasGrownLarge(long nowCommittedBytes) {
+        boolean grown = nowCommittedBytes > Math.max(committedBytes, POPULATED_FROM_BYTES);
+        committedBytes = nowCommittedBytes;
+        return grown;
     }
 
     void marked(long collections) {

@@ -14,7 +14,7 @@ class MarkingPacerTest {
 
         assertThat(MarkingPacer.freePercent(576L << 20, youngBytes)).isEqualTo(25);
         assertThat(MarkingPacer.freePercent(0, youngBytes)).isEqualTo(60);
-        assertThat(MarkingPacer.freePercent(8L << 30, youngBytes)).isEqualTo(15);
+        assertThat(MarkingPacer.freePercent(8L << 30, youngBytes)).isEqualTo(25);
     }
 
     @Test
