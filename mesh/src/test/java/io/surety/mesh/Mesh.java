@@ -46,7 +46,7 @@ public final class Mesh {
         return nodes[node];
     }
 
-    SimulatedMachine machine(int node) {
+    public SimulatedMachine machine(int node) {
         return simulation.machine(addresses.get(node).peer());
     }
 

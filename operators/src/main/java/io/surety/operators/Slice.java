@@ -12,6 +12,10 @@ public final class Slice {
         left -= readings;
     }
 
+    public long left() {
+        return left;
+    }
+
     public boolean isOver() {
         return left <= 0;
     }

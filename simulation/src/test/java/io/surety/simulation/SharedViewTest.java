@@ -164,6 +164,21 @@ class SharedViewTest {
     }
 
     @Test
+    void aLargeFirstLineOfChangesHasEveryRow() {
+        homes.apply(
+                "", Homes.task("t", "SELECT home, plug, SUM(load) AS s FROM HOP GROUP BY window_end, home, plug", ""));
+        long slide = homes.send(homes.simulation.nowMs() + 1_000, 0, 9_000, homes.loads);
+        homes.run(8);
+
+        JsonNode first = Results.read(homes.cluster, 0, "t", Homes.query(slide, slide, CHANGES))
+                .getFirst();
+
+        assertThat(first.get("rows"))
+                .hasSize(18_000)
+                .isEqualTo(homes.results("t", slide, slide).getFirst().get("rows"));
+    }
+
+    @Test
     void readersOfHistoryGiveWayToTheTaskAndToLiveSubscribers() {
         restartWithSmallHeap();
         long start = start(3_000, 20);

@@ -119,10 +119,9 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             return feed.waitingFor();
         }
         // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
-        boolean held = position() >= partition.closedThrough() && partition.isCurrent();
-        // One that has been copying begins at the newest slide, with nothing loaded. So does one that is ahead of a
-        // hold.
-        boolean loading = (restoring || position() > partition.closedThrough()) && host.isBusy();
+        boolean held = position() >= partition.closedThrough() && partition.isCurrent() && !peersAreAhead();
+        // It may begin at the newest slide with nothing loaded: after a restart, after copying, or ahead of a hold.
+        boolean loading = (restoring || isLoading() || position() > partition.closedThrough()) && host.isBusy();
         caughtUp |= finished()
                 || (!loading
                         && host.edges()

@@ -13,7 +13,10 @@ import java.util.BitSet;
 final class KeyOrder {
     private static final int GONE = -1;
     private static final int FEW = 256;
-    private static final int LEAST_BATCH = 8_192;
+
+    /** Sorting a batch takes some milliseconds. Finding its places among many more rows takes a cache miss a step. */
+    private static final int LEAST_BATCH = 65_536;
+
     private static final int ROWS_PER_NEWCOMER = 32;
     private static final int WORK_PER_NEWCOMER = 50;
 
@@ -48,7 +51,9 @@ final class KeyOrder {
                 return false;
             }
             int[] batch = newcomers.stream()
-                    .limit(LEAST_BATCH + (long) numberByRank.length / ROWS_PER_NEWCOMER)
+                    .limit(Math.max(
+                            slice.left() / WORK_PER_NEWCOMER,
+                            LEAST_BATCH + (long) numberByRank.length / ROWS_PER_NEWCOMER))
                     .toArray();
             newcomers.clear(0, batch[batch.length - 1] + 1);
             newcomerCount -= batch.length;

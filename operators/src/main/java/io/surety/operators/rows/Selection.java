@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * holds no rows but its own, and a result costs it a search through the changes.
  */
 public final class Selection {
+    /** So many rows stay rendered after a first line, for subscribers who join at the next result. */
+    private static final int MOST_KEPT_ROWS = 1 << 14;
+
     private final QueryPlan plan;
     private final BranchRows source;
     private final JsonRows json;
@@ -61,7 +64,7 @@ public final class Selection {
 
     /** The same, for a subscriber who wants only changes from then on. */
     public void writeAllOnce(ByteWriter out) {
-        if (rendered != null || prefix.width() > 0) {
+        if (rendered != null || prefix.width() > 0 || source.takenSize() <= MOST_KEPT_ROWS) {
             writeAll(out);
             return;
         }

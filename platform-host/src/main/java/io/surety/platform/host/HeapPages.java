@@ -42,7 +42,8 @@ final class HeapPages {
         return maps.stream()
                 .map(ANONYMOUS::matcher)
                 .filter(Matcher::matches)
-                .map(line -> new Range(Long.parseUnsignedLong(line.group(1), 16), Long.parseUnsignedLong(line.group(2), 16)))
+                .map(line ->
+                        new Range(Long.parseUnsignedLong(line.group(1), 16), Long.parseUnsignedLong(line.group(2), 16)))
                 .filter(range -> range.to - range.from >= LEAST_BYTES)
                 .toList();
     }
@@ -51,7 +52,8 @@ final class HeapPages {
         try {
             for (long at = range.from; at < range.to; at += BYTES_A_CALL) {
                 // It fails for what has been given back since.
-                var _ = (int) Libc.MEMORY_ADVISE.invokeExact(at, Math.min(BYTES_A_CALL, range.to - at), MADV_POPULATE_WRITE);
+                var _ = (int)
+                        Libc.MEMORY_ADVISE.invokeExact(at, Math.min(BYTES_A_CALL, range.to - at), MADV_POPULATE_WRITE);
             }
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call madvise", e);
