@@ -1,0 +1,56 @@
+# Ten million plugs on three two-core nodes
+
+The goal is a worst result delay of 400 ms through faults, with no on-time reading refused. The release held 2 million plugs. At 4 million, restarts made results 17 to 27 s late.
+
+## Trials
+
+Each is one run of `surety bench faults --node-cores 2 --seed 11` on `moving`, on eight cores of a busy machine, with a profiler and the milestones on. So they show what broke, and are not timings of one change.
+Readings were also getting cheaper from run to run. No answer was wrong and no reading was refused in any.
+
+| plugs, window, faults | what had changed | median, worst ms | the worst was |
+| --- | --- | --- | --- |
+| 4 million, 60 s, 6 | [true prices](price-of-a-reading.md) | 122, 460 | a take-over |
+| 7 million, 60 s, 4 | snapshots, held tiles, the order of slices | 198, **28,541** | relief |
+| 10 million, 100 s, 5 | relief | 139, 847 | pauses of the collector at a restarted node |
+| 10 million, 180 s, 6 | the heap, first lines, a longer cold spell | 135, 569 | a cold controller, and a node that served too soon |
+
+## What broke, in turn
+
+**A late close made the next one later.** Under `outage`, a second that is over a second overdue counts as held, and held seconds were packed. For tiles that saves little heap. Packing and then sealing from pages took a quarter of the workers' time in the ten seconds after the stream went live.
+They are now left alone until the room is crowded.
+
+**Snapshots.** A partition of 1.67 million plugs has about 48 MB of state and 3.8 MB of log a second, by arithmetic. With 4 GiB of heap it would be saved every 5 s, and a follower that was gone for 5 s would be sent all of it.
+
+| option | |
+| --- | --- |
+| Capture references, copy on write, and encode on another thread | Not built. Keys, rhythms and tiles would each need it, and the CPU is spent all the same. |
+| **Save less often, between closes, with fewer copies** | Kept. A large state gets a longer log. The buffer starts near its size, and the file is written from pieces. |
+
+A snapshot still keeps its worker in one step. No restart in the trials needed one sent. Sealing was not sliced either: `HeadStart` and the estimates do it before the close.
+
+**Expiry went before results.** A part that had made its rows went on to expire the next slide, index and save checkpoints, in turns with parts whose rows were awaited. Such work now has the lowest live urgency, and moves up if its slide closes first.
+Without that move, one starved part would wait for ever behind a neighbour that is always behind. A slide also no longer owes the index any work if the last one left idle time.
+
+**Relief took the replicas that a fault needed.** With a short window `fleet_now` cannot prove its bound, and is always late. As soon as two nodes were 80% busy, the controller took that for an overload, and left `outliers_24h` to one replica of each partition.
+It restored the others seconds later. But they loaded as background work, at a twentieth of a busy node, and went on so after the one replica had been killed. Results waited 28 s for its restart.
+This is probably the release's 17 to 27 s too, of which [an earlier fix](relief-that-hurt.md) had mended one half.
+
+- A task that is due before its close no longer makes an equal give way. It still does a lower priority.
+- A replica that is being restored stops pacing itself once its source is out of reach.
+
+**Pauses of 110 to 150 ms** came at a node that had just restarted, when the next fault moved subscribers to it and made the majority depend on it. I first blamed copying. But on this virtual machine a fresh megabyte takes 1.5 ms to touch, and the collector was copying into fresh pages.
+
+| option | |
+| --- | --- |
+| `-XX:+AlwaysPreTouch` | Not tried. The heap grows in a pause, so the touching would be there too. |
+| A fixed heap | Not tried. A small fleet would hold gigabytes, and a restart would wait for them. |
+| **Keep a quarter free, and have the pacer's thread touch it** | Kept, for heaps over 1 GiB. With the next change, the longest pause of a node that was serving fell from 148 to 85 ms. |
+
+A subscriber's first line made two objects and a hash entry for each of 1.5 million rows, to be kept for a next line that never came. It is now written in pieces. That took the line from 164 to 58 ms a second, in like spells of 15 s.
+
+**A node served with no window loaded.** Its rows go on from the peers' newest slide. If it was asked at the moment when its log had been applied that far, it took itself for held, and so for caught up, for good. One did so 25 s too soon, and the benchmark killed the next node.
+An operator's rolling restart would have done the same. A part that is busy loading, or that its peers have passed, is now not ready.
+
+My first two tests of these, on whole simulated clusters, passed without the fixes: a small window loads in one slice. `FeedPartTest` has an operator that takes a hundred, and each case fails without its fix.
+
+A node that took long to catch up was also handed the lead at once, while it still compiled its live work. It now stays cold for 15 s more.
