@@ -147,6 +147,25 @@ class TableTest {
         assertThat(table.send(homes(5_000, 5_001, "new")).of(0)).isEqualTo(Verdict.SAVED);
     }
 
+    /** A logged batch has only an id for a key that its leader knew. */
+    @Test
+    void textKeysThatCameOneByOneCanBeChangedTogether() {
+        StreamSchema byFeeder = new StreamSchema(
+                HOMES.columns(), 0, List.of(2), -1, 1_000_000_000, null, 5000, 10_000, 20_000, StreamSchema.Kind.TABLE);
+        table = new TestStream(1, byFeeder, 1);
+        ReadingBatch changes = new ReadingBatch(byFeeder, 0);
+        for (int feeder = 0; feeder < 4; feeder++) {
+            int row = changes.addRow();
+            changes.longs(0)[row] = table.clockMs();
+            changes.strings(2)[row] = "feeder " + feeder;
+            assertThat(table.send(changes.select(new int[] {row})).of(0)).isEqualTo(Verdict.SAVED);
+            changes.longs(0)[row]++;
+        }
+        byFeeder.valueColumns().forEach(column -> changes.setNull(3, column));
+
+        assertThat(table.send(changes).count(Verdict.SAVED)).isEqualTo(4);
+    }
+
     private void advanceSeconds(int count) {
         IntStream.range(0, count).forEach(_ -> table.advance(1_000));
     }

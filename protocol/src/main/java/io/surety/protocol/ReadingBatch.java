@@ -238,7 +238,8 @@ public final class ReadingBatch {
     /** Whether it is a table's row whose values are all null. */
     public boolean deletesKey(int row) {
         for (int column = 0; column < isText.length; column++) {
-            if (!isNull(row, column) && schema.mayBeNull(column)) {
+            // In this order, since a logged batch may lack its keys.
+            if (schema.mayBeNull(column) && !isNull(row, column)) {
                 return false;
             }
         }
