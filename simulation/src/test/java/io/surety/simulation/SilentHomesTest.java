@@ -220,6 +220,16 @@ class SilentHomesTest {
         assertThat(OutageLabels.check(fleet, "exact").values()).allMatch(OutageLabels.Seen::exact);
     }
 
+    @Test
+    void aResultThatMayOnlySeemEmptyIsNotSkipped() {
+        fleet.start();
+        long first = silence(0, 9);
+        fleet.run(10);
+
+        ResultQuery ofSilentHome = new ResultQuery(first, first + 2, ResultQuery.Rows.ALL, 10, 1, List.of("3"), true);
+        assertThat(Results.read(fleet.cluster, 0, "plugs", ofSilentHome)).hasSize(3);
+    }
+
     /** Returns the first slide in which just these homes are silent. */
     private long silence(long from, long to) {
         fleet.silent = home -> from <= home && home < to;

@@ -24,6 +24,7 @@ final class ResultLines {
     private final long windowEnd;
     private final long nextChange;
     private final List<HashRange> withheld;
+    private final boolean complete;
     private final byte[] opening;
     private final Map<Form, byte[]> written = new HashMap<>();
     private long writtenBytes;
@@ -38,6 +39,7 @@ final class ResultLines {
             long nextChange) {
         this.windowEnd = windowEnd;
         this.nextChange = nextChange;
+        this.complete = header.coverage().complete();
         this.withheld = header.coverage().withheld().stream()
                 .map(ResultHeader.Withheld::keys)
                 .toList();
@@ -57,7 +59,7 @@ final class ResultLines {
     }
 
     boolean isComplete() {
-        return withheld.isEmpty();
+        return complete;
     }
 
     /** The first slide whose result may have other rows than this one. It is what makes idle years cheap to skip. */

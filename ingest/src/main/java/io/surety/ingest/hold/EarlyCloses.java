@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -121,11 +120,16 @@ public final class EarlyCloses implements EarlyBlocks {
         }
         Homes homes = new Homes(store.schema());
         BitSet here = sightings().keysIn(slide);
-        int[] lacking = IntStream.range(0, store.keys().idLimit())
-                .filter(id -> !here.get(id) && store.keys().hasReadingPast(id, store.floor()))
-                .toArray();
-        return lacking.length > 0
-                && Arrays.stream(lacking).noneMatch(id -> hold.awaits(homes.of(store.keys(), id), slide));
+        boolean lacks = false;
+        for (int id = here.nextClearBit(0); id < store.keys().idLimit(); id = here.nextClearBit(id + 1)) {
+            if (store.keys().hasReadingPast(id, store.floor())) {
+                if (hold.awaits(homes.of(store.keys(), id), slide)) {
+                    return false;
+                }
+                lacks = true;
+            }
+        }
+        return lacks;
     }
 
     /** Call it after each entry. */

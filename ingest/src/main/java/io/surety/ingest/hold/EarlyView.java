@@ -8,11 +8,11 @@ import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.Homes;
 import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's blocks as if the slides that have closed early had closed for good, without the homes that they are open for. */
@@ -88,11 +88,25 @@ final class EarlyView implements BlockSource {
         return block;
     }
 
+    /** A home's keys mostly follow one another. */
+    private int[] shownRows(long slide, int[] ids) {
+        IntArrayList rows = new IntArrayList(ids.length);
+        long last = 0;
+        boolean shown = false;
+        for (int row = 0; row < ids.length; row++) {
+            long home = homes.of(keys(), ids[row]);
+            shown = (row > 0 && home == last) ? shown : !hidden.test(home, slide);
+            last = home;
+            if (shown) {
+                rows.add(row);
+            }
+        }
+        return rows.toIntArray();
+    }
+
     private Block withoutWithheld(long slide, Block all) {
         int[] ids = all.keyIds();
-        int[] rows = IntStream.range(0, ids.length)
-                .filter(row -> !hidden.test(homes.of(keys(), ids[row]), slide))
-                .toArray();
+        int[] rows = shownRows(slide, ids);
         if (rows.length == ids.length) {
             return all;
         }
