@@ -75,6 +75,7 @@ final class Home {
     private boolean accepted;
     private int patienceMs = LEAST_PATIENCE_MS;
     private int nextNode;
+    private int failures;
     private int lastPacketId;
 
     /** It has a place in its street, and a number in the fleet. */
@@ -115,9 +116,7 @@ final class Home {
 
     void reconnect() {
         drop();
-        int nodes = service.nodes.size();
-        InetSocketAddress node = service.nodes.get(nextNode);
-        nextNode = (nextNode + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, nodes - 1))) % nodes;
+        InetSocketAddress node = service.nodes.get(nextNode++ % service.nodes.size());
         patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
         service.alarmsMs[place] = nowMs() + patienceMs;
         SslContext tls = service.tls;
@@ -179,6 +178,9 @@ final class Home {
             back.completeExceptionally(new IllegalStateException(id() + " was refused"));
         } else if (type == HomePackets.CONNACK) {
             accepted = true;
+            failures = 0;
+            // So that one node's homes do not all move to the same other.
+            nextNode += ThreadLocalRandom.current().nextInt(Math.max(1, service.nodes.size() - 1));
             service.alarmsMs[place] = NO_ALARM;
             current.write(HomePackets.subscribe(SUBSCRIPTION_ID, "rejections/" + id()));
             back.complete(null);
@@ -221,10 +223,10 @@ final class Home {
         Objects.requireNonNull(wire).write(packets.finish());
     }
 
-    /** A connection that worked is made again at once, as the hardest case for the nodes. */
+    /** It tries every node before it rests, as the hardest case for them. */
     private void fail() {
-        service.alarmsMs[place] =
-                nowMs() + (accepted ? 0 : ThreadLocalRandom.current().nextInt(MAX_RETRY_MS));
+        boolean rests = ++failures % (service.nodes.size() + 1) == 0;
+        service.alarmsMs[place] = nowMs() + (rests ? ThreadLocalRandom.current().nextInt(MAX_RETRY_MS) : 0);
         // Only silence makes it more patient.
         patienceMs = Math.max(LEAST_PATIENCE_MS, patienceMs / 2);
         drop();

@@ -33,7 +33,8 @@ final class Street {
     /** On one machine, a node would otherwise pay for waking this thread with each acknowledgement. */
     private static final Duration NAP = Duration.ofMillis(2);
 
-    /** So that homes that are connected go on publishing meanwhile. */
+    // So that neither connecting nor publishing starves the other.
+    private static final int LETTERS_AT_A_TIME = 4;
     private static final int CONNECTS_AT_A_TIME = 100;
 
     /**
@@ -97,12 +98,14 @@ final class Street {
                 ProcessHandle.current().parent().orElseThrow().onExit();
         while (!parentEnded.isDone()) {
             street.work();
-            Thread.sleep(NAP);
+            if (!pipe.hasLetter()) {
+                Thread.sleep(NAP);
+            }
         }
     }
 
     private void work() throws IOException {
-        while (pipe.hasLetter()) {
+        for (int letters = 0; letters < LETTERS_AT_A_TIME && pipe.hasLetter(); letters++) {
             Pipe.Letter request = pipe.read();
             var _ = serve(request).whenComplete((reply, thrown) -> {
                 if (thrown == null) {
