@@ -18,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  * connections go in the order in which they came. Used on the loop.
  */
 final class Turns {
-    /** Those that are behind fill only this part of the room, so that the others do not queue behind them. */
+    /** Once a tick, those that are behind may fill this part of the room, so that the others do not queue behind them. */
     private static final int BEHIND_DIVISOR = 4;
-
-    /** Nor do they get more in a tick, since the loop's own time may be what is short. */
-    private static final long BEHIND_BYTES_PER_TICK = 1 << 20;
 
     private static final long SLIDE_MS = 1000;
 
@@ -135,8 +132,7 @@ final class Turns {
 
     private void tick() {
         callWaiting();
-        long mostBytes = Math.min(roomBytes / BEHIND_DIVISOR, heldBytes + BEHIND_BYTES_PER_TICK);
-        while (heldBytes < mostBytes && !perishable.isEmpty()) {
+        while (heldBytes < roomBytes / BEHIND_DIVISOR && !perishable.isEmpty()) {
             call(perishable.getFirst());
         }
         tickedAtMs = nowMs();
