@@ -2,35 +2,27 @@ package io.surety.server.mqtt;
 
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
-import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.query.Json;
 import io.surety.server.access.Role;
-import io.surety.server.kept.Keeping;
-import io.surety.server.kept.KeptMessage;
+import io.surety.server.mqtt.Outcomes.Outcome;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's messages, which are saved side by side and answered in the order in which they came. A refusal that the
- * answer cannot carry is kept first. Used on the connection's loop.
+ * One client's messages, which are saved side by side and answered in the order in which they came. Used on the connection's loop.
  *
  * <p>A message in a {@link Round} is only its envelope here. One that is dealt with alone also has an {@link Unanswered}.
  */
 final class Inbox {
-    private static final int MESSAGE_OVERHEAD_BYTES = 1024;
-
     /** About what a byte of a message takes, with its rows, if it comes to be dealt with alone. */
     private static final int HELD_PER_BYTE = 5;
 
@@ -38,16 +30,6 @@ final class Inbox {
     private static final long LEAST_RESEND_MS = 10_000;
 
     private static final int MAX_OWED_COMPLETIONS = 1024;
-
-    /**
-     * @param mayAcknowledge false at QoS 0, or if it had to be kept and could not be
-     * @param kept whether its refusals are, so that its answer is a success
-     */
-    private record Outcome(List<Refusal> refusals, boolean mayAcknowledge, boolean kept) {
-        boolean success() {
-            return kept || refusals.isEmpty();
-        }
-    }
 
     private record Unanswered(
             Publication publication, MqttQoS qos, CompletableFuture<Outcome> outcome, MemoryBudget.Lease lease) {
@@ -132,7 +114,7 @@ final class Inbox {
     }
 
     private static long heldBytes(long envelope) {
-        return MESSAGE_OVERHEAD_BYTES
+        return Outcomes.MESSAGE_OVERHEAD_BYTES
                 + (long) HELD_PER_BYTE * Math.min(Envelope.packetBytes(envelope), Device.MAX_PACKET_BYTES);
     }
 
@@ -166,8 +148,8 @@ final class Inbox {
         Unanswered first = publication.repeated ? firstSendOf(publication) : null;
         CompletableFuture<Outcome> outcome = first != null
                 ? first.outcome()
-                : save(new Visit(client, session, publication, arrival), lease, attempt)
-                        .thenCompose(refusals -> keep(publication, qos, refusals));
+                : new Outcomes(port, client, ending)
+                        .of(new Visit(client, session, publication, arrival), qos, lease, attempt);
         alone.put(number, new Unanswered(first != null ? first.publication() : publication, qos, outcome, lease));
         // At once as well, since one read can hold hundreds of messages.
         noteFailure(outcome);
@@ -217,86 +199,6 @@ final class Inbox {
             }
             connection.resume();
         });
-    }
-
-    private CompletableFuture<List<Refusal>> save(
-            Visit visit, MemoryBudget.Lease lease, Parcel.@Nullable Attempt attempt) {
-        Publication publication = visit.publication();
-        Message message = publication.message;
-        long bytes = (long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length;
-        Delivery delivery = new Delivery(port.publisher, visit, lease);
-        if (attempt != null) {
-            lease.overdraw(bytes);
-            delivery.resume(attempt);
-            return delivery.result;
-        }
-        try {
-            client.role.require(Set.of(Role.INGEST));
-            // It would get no answer and be sent again, and one with no time of its own might then count twice.
-            if (ending != null && publication.packetId != 0) {
-                throw ending;
-            }
-            lease.take(bytes);
-        } catch (SuretyException failure) {
-            String stream = Topics.streamNamedBy(message.topic());
-            Failures.noteRefused(port.publisher.gateway, stream, failure);
-            return failure.code().retryable()
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));
-        }
-        delivery.readWhenCurrent();
-        return delivery.result;
-    }
-
-    private CompletableFuture<Outcome> keep(Publication publication, MqttQoS qos, List<Refusal> refusals) {
-        Message message = publication.message;
-        boolean acknowledged = qos != MqttQoS.AT_MOST_ONCE;
-        // An error in a PUBREC frees the id. If that were lost, the rows that are saved would count again.
-        boolean mustHoldId = qos == MqttQoS.EXACTLY_ONCE && publication.savedByStamp && !client.isFleeting();
-        if (refusals.isEmpty() || (acknowledged && client.version5 && !mustHoldId)) {
-            return CompletableFuture.completedFuture(new Outcome(refusals, acknowledged, false));
-        } else if (refusals.getFirst().forbidden()) {
-            // Its token may store nothing.
-            return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
-        }
-        CompletableFuture<Void> kept = CompletableFuture.allOf(refusals.stream()
-                .map(refusal -> keep(message, refusal, acknowledged ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
-                .toArray(CompletableFuture<?>[]::new));
-        if (!acknowledged) {
-            return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
-        }
-        return kept.handle((_, thrown) -> {
-            SuretyException failure = thrown == null ? null : Failures.explain(thrown);
-            // Another node may do better at once. Room comes no sooner there, and a status is not worth the move.
-            if (failure != null
-                    && failure.code() != ErrorCode.OVERLOADED
-                    && !refusals.getFirst().stray()) {
-                throw failure;
-            }
-            return new Outcome(refusals, failure == null, failure == null);
-        });
-    }
-
-    private Keeping.Worth worthOf(Message message, Refusal refusal) {
-        return refusal.stray()
-                ? port.publisher
-                        .topicsOf(port.publisher.gateway.streams())
-                        .worthOfStray(message.topic(), message.payload())
-                : Keeping.Worth.READING;
-    }
-
-    private CompletableFuture<Void> keep(Message message, Refusal refusal, Keeping.Worth worth) {
-        byte[] rejection = Json.MAPPER.writeValueAsBytes(refusal.document());
-        return port.keeping
-                .keep(
-                        new KeptMessage(
-                                message.topic(), client.id, message.payload(), message.payloadBytes(), rejection),
-                        worth)
-                .whenComplete((_, thrown) -> {
-                    if (thrown != null) {
-                        port.refusals.countRequest(refusal.stream(), Failures.explain(thrown));
-                    }
-                });
     }
 
     /** It goes on after the connection has ended, to give back memory and to tell those who watch for rejections. */

@@ -21,6 +21,9 @@ final class Turns {
     /** Once a tick, those that are behind may fill this part of the room, so that the others do not queue behind them. */
     private static final int BEHIND_DIVISOR = 4;
 
+    /** They get this part in any case, if there is room, since it may be another stream that takes the rest. */
+    private static final int LEAST_DIVISOR = 128;
+
     private static final long SLIDE_MS = 1000;
 
     /** Runs a task on the loop, in so many milliseconds. */
@@ -132,7 +135,8 @@ final class Turns {
 
     private void tick() {
         callWaiting();
-        while (heldBytes < roomBytes / BEHIND_DIVISOR && !perishable.isEmpty()) {
+        long mostBytes = Math.clamp(heldBytes + roomBytes / LEAST_DIVISOR, roomBytes / BEHIND_DIVISOR, roomBytes);
+        while (heldBytes < mostBytes && !perishable.isEmpty()) {
             call(perishable.getFirst());
         }
         tickedAtMs = nowMs();
@@ -157,8 +161,8 @@ final class Turns {
     }
 
     private @Nullable Turn next(long nowMs) {
-        boolean perishableMayGo =
-                !perishable.isEmpty() && !perishable.getFirst().isBehind(nowMs - perishable.getFirst().takenAtMs);
+        boolean perishableMayGo = !perishable.isEmpty()
+                && !(patient.isEmpty() && perishable.getFirst().isBehind(nowMs - perishable.getFirst().takenAtMs));
         patientWentLast = !patient.isEmpty() && !(patientWentLast && perishableMayGo);
         if (patientWentLast) {
             return patient.getFirst();

@@ -45,12 +45,13 @@ class TurnsTest {
     }
 
     @Test
-    void theNewestGoFirstAndThoseBehindOnlyWhenLittleIsInHand() {
+    void theNewestGoFirstAndThoseBehindGetLittleUnlessLittleIsInHand() {
         StreamDefinition stream = stream("");
         turns.take(ROOM);
         join("waited long", stream, 0);
         nowMs += 4500;
         Turns.Turn behind = join("far behind", stream, 60_000);
+        join("further behind", stream, 70_000);
         Turns.Turn older = join("older", stream, 900);
         join("newest", stream, 100);
         turns.leave(join("gone", stream, 0));
@@ -58,12 +59,11 @@ class TurnsTest {
         tickAfterReleasing(MESSAGE);
         assertThat(read).containsExactly("newest");
         tickAfterReleasing(ROOM / 2);
-        assertThat(read).containsExactly("newest", "older");
+        assertThat(read).containsExactly("newest", "older", "waited long");
         assertThat(turns.admits(older)).isTrue();
         assertThat(turns.admits(behind)).isFalse();
         tickAfterReleasing(ROOM / 2 + MESSAGE);
-        tickAfterReleasing(MESSAGE);
-        assertThat(read).containsExactly("newest", "older", "waited long", "far behind");
+        assertThat(read).containsExactly("newest", "older", "waited long", "far behind", "further behind");
         assertThat(heldOpen).isEmpty();
     }
 
@@ -73,7 +73,7 @@ class TurnsTest {
         turns.take(ROOM);
         join("first", waiting, 5000);
         join("second", waiting, 0);
-        join("other", stream(""), 0);
+        join("other", stream(""), 3000);
 
         tickAfterReleasing(MESSAGE);
         assertThat(heldOpen).isEmpty();
