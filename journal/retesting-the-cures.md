@@ -59,13 +59,14 @@ Two or three clusters shared the two cores, so these runs were also starved.
 | 5, `keys: silent` | `487d610d` | Ended after ten minutes, unchecked. It showed the first two bugs below. |
 | 7, `keys: silent` | `487d610d` | Right, with one needless hold of two minutes, and 84 readings refused. |
 | 6 | `2d4a1616` | Two nodes halted, by the third bug. |
+| 6, alone on its cores | `5f97332e`, which mends that | right |
 
-The five that finished had 13,769 results and 337,708 rows, none wrong.
+The six that finished had 14,837 results and 355,769 rows, none wrong.
 
-- **A second that was overtaken in a hold** was closed early with no readings. Their resend was refused, and the second was then held for them until `outage.lateness`. `fc809e2f` is the mend.
+- **A second that was overtaken in a hold** was closed early with no readings. Their resend was refused, and the second was then held for them until `outage.lateness`. `fc809e2f` mends it, and a small case that failed on real nodes then passed.
 - **Tables' bases after a restart.** For five minutes no node served, and each of four thread dumps had a worker in `TableHistory.asOf`, for tables of 46 and 6 keys. A base goes over every page once for each bucket,
   and requests that have timed out seem to pile up. That worker had about 6% of a core. The cause is from reading only.
-- **A table with a text key halted its replicas.** `deletesKey` read the key's column, which a logged batch lacks for known keys. The first test of it passed without the mend, since the reused batch still had an earlier key there.
+- **A table with a text key halted its replicas.** `deletesKey` read the key's column, which a logged batch lacks for known keys. Three forms of its test passed without the mend: the reused batch may still have an earlier key there, and only a run's first row is judged alone.
 
 The late mends of a large load's stamp, a replay's seal, and a later task on a shared vertex hold through the command line.
 A table's quoted text of two lines is still refused if its column is the last, though aloud, and `--quotes text` loads it.

@@ -159,11 +159,12 @@ class TableTest {
             changes.longs(0)[row] = table.clockMs();
             changes.strings(2)[row] = "feeder " + feeder;
             assertThat(table.send(changes.select(new int[] {row})).of(0)).isEqualTo(Verdict.SAVED);
-            changes.longs(0)[row]++;
+            // The first is then a duplicate, so that the second is judged by itself.
+            changes.longs(0)[row] += feeder;
         }
-        byFeeder.valueColumns().forEach(column -> changes.setNull(3, column));
+        byFeeder.valueColumns().forEach(column -> changes.setNull(1, column));
 
-        assertThat(table.send(changes).count(Verdict.SAVED)).isEqualTo(4);
+        assertThat(table.send(changes).count(Verdict.SAVED)).isEqualTo(3);
     }
 
     private void advanceSeconds(int count) {
