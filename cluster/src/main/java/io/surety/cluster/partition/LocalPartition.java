@@ -17,6 +17,11 @@ record LocalPartition(Partition partition, long origin) implements LocalBlocks {
     }
 
     @Override
+    public boolean hasClosedEarly() {
+        return partition.earlyBlocks().newestSilence() != null;
+    }
+
+    @Override
     public long floor() {
         return partition.floor();
     }

@@ -200,7 +200,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
 
     @Override
     public boolean isAhead() {
-        return wiring.local() != null && partition.closedThrough() == position();
+        return wiring.local() != null && partition.closedThrough() == position() && !partition.hasClosedEarly();
     }
 
     @Override
@@ -226,7 +226,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     @Override
     public void emit(Span slides) {
         caughtUp = caughtUp
-                || (slides.through() == partition.closedThrough()
+                || (slides.through() >= partition.closedThrough()
                         && !host.edges().orElseThrow().allReachPast(slides.through()));
         feed.append(slides);
         Milestone.ROWS_MADE.passed(node.links(), feed.id(), slides.through());

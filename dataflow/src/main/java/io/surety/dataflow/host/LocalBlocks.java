@@ -11,6 +11,11 @@ public interface LocalBlocks {
 
     long closedThrough();
 
+    /** Whether later slides have closed for most keys, so that a result may wait for them. */
+    default boolean hasClosedEarly() {
+        return false;
+    }
+
     /** Key ids in blocks up to this slide may have been given to other keys. */
     long floor();
 
