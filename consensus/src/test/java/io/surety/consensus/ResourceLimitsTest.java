@@ -1,5 +1,6 @@
 package io.surety.consensus;
 
+import io.surety.platform.HeapBudget;
 import static io.surety.consensus.TestCluster.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,6 +168,20 @@ class ResourceLimitsTest {
         node.consensus().setLull(() -> false);
         logMegabytes.accept(17);
         assertThat(takenAt).hasSize(3);
+    }
+
+    @Test
+    void aBudgetThatRunsOutAtOnceRefusesNoCommand() {
+        cluster.commandBytes = 10_000;
+        cluster.snapshotAfterBytes = 8 << 20;
+        cluster.found();
+        cluster.await("a log of some megabytes", () -> cluster.acknowledged > 300);
+
+        HeapBudget heap = cluster.node(cluster.leader()).platform().heap();
+        heap.charge(HeapBudget.Use.LOGS, heap.limitBytes());
+        cluster.run(2_000);
+
+        assertThat(cluster.refusals).isEmpty();
     }
 
     @Test
