@@ -26,6 +26,8 @@ They are now left alone until the room is crowded.
 | Capture references, copy on write, and encode on another thread | Not built. Keys, rhythms and tiles would each need it, and the CPU is spent all the same. |
 | **Save less often, between closes, with fewer copies** | Kept. A large state gets a longer log. The buffer starts near its size, and the file is written from pieces. |
 
+A log's allowance falls to 256 KiB when the budget runs out, and `LargeFleetTest` then had a batch refused for a log that had been within it a moment before. Such a log now gets one more unit, while its snapshot is taken.
+
 A snapshot still keeps its worker in one step. No restart in the trials needed one sent. Sealing was not sliced either: `HeadStart` and the estimates do it before the close.
 
 **Expiry went before results.** A part that had made its rows went on to expire the next slide, index and save checkpoints, in turns with parts whose rows were awaited. Such work now has the lowest live urgency, and moves up if its slide closes first.

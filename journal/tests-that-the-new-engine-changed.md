@@ -39,7 +39,7 @@ So list the test methods that each commit removes, and do not read only the sum.
 | `KeyedOperatorsTest`, `RandomQueriesTest`, `ContentTarget`, `KernelsTest` | Stricter. |
 | `remove-safeguards` | One edit follows the new judge. The text that each edit replaces still exists. |
 | `LoadingSourceTest`, in `59c9e171` | Its first case now lowers the load, as the second did. Higher priorities had filled the nodes, so the lowest was owed nothing, and most seeds failed. It has three seeds for one, and needs over 15 slides of progress for 5. |
-| `SmallHeapTest`'s median of too many values, with [the new prices](price-of-a-reading.md) | As strict. It needs open seconds that are charged more than ingest is sure of, and now takes 28 for the 11 that were. The clock ends at the same second, so the tree is the same size, and every assertion is unchanged. It asserts that 17 more batches are saved. |
+| `SmallHeapTest`'s median of too many values, with [the new prices](price-of-a-reading.md) | As strict. It needs open seconds that are charged more than ingest is sure of, and now takes 28 for the 11 that were. The clock ends at the same second, so the tree is the same size, and every assertion is unchanged. It asserts that 17 more batches are saved. But it became fragile, which this reading missed. So many seconds are packed now and then, and their charge falls from 8.3 to 4.8 MB. The median may then be tried again, and in simulated time one slice takes it to the end. So its lag is now checked while the batches are sent, together with the reason and the sum's lag. |
 
 ## Earlier fixes
 

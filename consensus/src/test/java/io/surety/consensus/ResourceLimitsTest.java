@@ -1,10 +1,10 @@
 package io.surety.consensus;
 
-import io.surety.platform.HeapBudget;
 import static io.surety.consensus.TestCluster.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
