@@ -3,7 +3,6 @@ package io.surety.ingest;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
-import java.util.stream.IntStream;
 
 /**
  * Cuts a table into {@link Extract}s, for a split's child or a join. Each key's rows come in order. A large slide is shared
@@ -58,13 +57,9 @@ public final class TableExtracts {
 
     /** Says whether it got to the slide's end. */
     private boolean addSlide(long slide, int skipped, boolean whole) {
-        IntStream buckets = whole ? IntStream.range(0, TableHistory.BUCKETS) : table.bucketsIn(slide);
-        for (int bucket : buckets.filter(each -> each >= skipped).toArray()) {
+        for (var bucket : table.rowsIn(slide, whole).tailMap(skipped).values()) {
             int rowsBefore = rows.size();
-            if (whole) {
-                add(table.asOf(slide - 1, bucket));
-            }
-            add(table.rowsIn(slide, bucket));
+            bucket.get().forEach(this::add);
             if (rows.size() > rowsBefore && isFull()) {
                 return false;
             }

@@ -12,8 +12,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -137,23 +140,30 @@ final class TableHistory {
         return Objects.requireNonNullElse(changes.higherKey(after), Long.MAX_VALUE);
     }
 
-    /** The buckets that have rows in a slide past the floor. */
-    IntStream bucketsIn(long slide) {
-        return changes.getOrDefault(slide, List.of()).stream()
-                .mapToInt(Page::bucket)
-                .distinct()
-                .sorted();
-    }
-
-    /** A bucket's rows in a slide past the floor, in the order of time and sequence. */
-    ReadingBatch rowsIn(long slide, int bucket) {
-        return decode(pagesOf(changes.subMap(slide, true, slide, true), bucket)).inTimeOrder();
-    }
-
-    /** A bucket's part of the table at the end of a slide, which is not before the floor. */
-    ReadingBatch asOf(long slide, int bucket) {
-        return newestOf(
-                decode(Stream.concat(base.get(bucket).stream(), pagesOf(changes.headMap(slide, true), bucket))));
+    /**
+     * The buckets that have rows in a slide past the floor, each with those rows in the order of time and sequence.
+     *
+     * @param whole whether they follow its part of the table as it was before that slide
+     */
+    NavigableMap<Integer, Supplier<List<ReadingBatch>>> rowsIn(long slide, boolean whole) {
+        Map<Integer, List<byte[]>> within = byBucket(changes.subMap(slide, true, slide, true));
+        Map<Integer, List<byte[]>> before = whole ? byBucket(changes.headMap(slide)) : Map.of();
+        NavigableMap<Integer, Supplier<List<ReadingBatch>>> rows = new TreeMap<>();
+        for (int bucket : whole ? IntStream.range(0, BUCKETS).boxed().toList() : within.keySet()) {
+            List<byte[]> older = whole
+                    ? Stream.concat(base.get(bucket).stream(), before.getOrDefault(bucket, List.of()).stream())
+                            .toList()
+                    : List.of();
+            List<byte[]> own = within.getOrDefault(bucket, List.of());
+            if (!older.isEmpty() || !own.isEmpty()) {
+                rows.put(
+                        bucket,
+                        () -> List.of(
+                                newestOf(decode(older.stream())),
+                                decode(own.stream()).inTimeOrder()));
+            }
+        }
+        return rows;
     }
 
     void write(ByteWriter out) {
@@ -199,11 +209,10 @@ final class TableHistory {
         }
     }
 
-    private static Stream<byte[]> pagesOf(Map<Long, List<Page>> slides, int bucket) {
+    private static Map<Integer, List<byte[]>> byBucket(Map<Long, List<Page>> slides) {
         return slides.values().stream()
                 .flatMap(List::stream)
-                .filter(page -> page.bucket == bucket)
-                .map(Page::rows);
+                .collect(Collectors.groupingBy(Page::bucket, Collectors.mapping(Page::rows, Collectors.toList())));
     }
 
     private static long bytesOf(List<byte[]> pages) {
