@@ -21,7 +21,7 @@ and the leaf is packed again when its spare quarter is full.
 
 ## Measured
 
-`FeederDay.java` draws eight of the grid trace's 2,000 feeders from the whole fleet of 400,000 plugs, with homes that move every hour, which widens a feeder's values.
+`trials/FeederDay.java` in `da78c83d` draws eight of the grid trace's 2,000 feeders from the whole fleet of 400,000 plugs, with homes that move every hour, which widens a feeder's values.
 It gives the accumulator a true day and then slides it for an hour. The heap is what a full collection frees when the accumulator is dropped. One feeder's p95 was checked at 928 slides.
 These are single runs on a busy machine, so the times are only hints.
 

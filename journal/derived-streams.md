@@ -41,7 +41,7 @@ Merged medians fell behind, took 7.5 to 9.6 GB against 2.0 to 2.4, and in one ru
 
 For sums it depends on the number of groups, which the planner does not know. They stay merged. With few groups a shuffle puts a whole group's readings on one partition, which cannot be split,
 so a query that works at any load today would stop scaling. With many groups merging is the slower, and does not gain from more nodes. That is still open.
-The cure for both is to shuffle the partitions' partial aggregates, and not the readings. It was not built.
+The cure for both is to shuffle the partitions' partial aggregates, and not the readings. It was [built later](shuffling-partial-aggregates.md).
 
 ## A replay that never ended in a result
 

@@ -28,8 +28,9 @@ replicas merge at the same entries but are asked at different ones, and a count 
 
 ## What it costs
 
-The table is on the heap at each replica, and in each snapshot. A table that outgrows the heap would need its base in files. A full partition refuses deletions too,
-since they are rows until the floor passes them.
+The table is on the heap at each replica, and in each snapshot. A table that outgrows the heap would need its base in files. Deletions are rows too until the floor passes them,
+so a full partition first refused the only thing that could empty it. It now takes a bounded number beyond its room, and merges at once while it is crowded.
+The first version of that read a text key that the log had left out, and halted every replica: its test had a numeric key.
 
 ## Smaller choices
 

@@ -182,6 +182,13 @@ public final class ControlView implements FeedDirectory, Joining.Control {
                 .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }
 
+    /** False under a manual clock. */
+    public boolean isOverdue(long streamId, long slide, long dueAfterMs) {
+        return untilCloseMs(streamId, slide)
+                .filter(untilCloseMs -> untilCloseMs + dueAfterMs <= 0)
+                .isPresent();
+    }
+
     /** Asks for a slide, but not while the results of the one before are being made. Called on {@code own}. */
     public void inGoodTime(Loop own, long streamId, long slide, Runnable ask) {
         long restMs = untilCloseMs(streamId, slide)
