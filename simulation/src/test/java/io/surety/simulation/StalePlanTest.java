@@ -92,12 +92,15 @@ class StalePlanTest {
                 .isEqualTo(7);
     }
 
+    /** With no shuffle, as earlier releases planned. */
     private static TaskDefinition compile(String columns, String key, String sql) {
         String types = "ts: TIMESTAMP, " + columns.replace(" ", ": BIGINT, ") + ": BIGINT";
         String text = EARLIER.formatted(types, key, Homes.task("t", sql, ""));
-        return ManifestCompiler.compile(text, new Manifest(List.of(), List.of()))
-                .tasks()
-                .getFirst();
+        Manifest manifest = ManifestCompiler.compile(text, new Manifest(List.of(), List.of()));
+        TaskDefinition task = manifest.tasks().getFirst();
+        QueryPlan plan = ManifestCompiler.replan(task.sql(), manifest.streams().getFirst())
+                .plan();
+        return new TaskDefinition(task.name(), task.sql(), task.contract(), task.retainMs(), "readings", plan);
     }
 
     private long runStored(String columns, String key, String sql) {
