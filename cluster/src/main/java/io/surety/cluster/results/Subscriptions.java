@@ -6,10 +6,12 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlView;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.load.WorkerLoop;
 import io.surety.mesh.Async;
 import io.surety.mesh.Peers;
 import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
+import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's subscribers. They all end when it is cut off. Used on the main loop. */
@@ -34,7 +37,6 @@ public final class Subscriptions {
     private final Loop loop;
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
     private final Map<Kind, TaskViews> shared = new HashMap<>();
-    private int started;
 
     private record Kind(long taskId, boolean readsRows, HashRange share) {}
 
@@ -132,6 +134,15 @@ public final class Subscriptions {
                         .isPresent();
     }
 
+    private WorkerLoop loopFor(boolean readsRows) {
+        Platform platform = services.links().platform();
+        List<WorkerLoop> loops = IntStream.rangeClosed(0, platform.cpu().cores())
+                .mapToObj(number -> services.meter().ordered(platform.subscriberLoop(number)))
+                .toList();
+        return ViewLoops.choose(
+                loops, shared.values().stream().map(TaskViews::loop).toList(), readsRows);
+    }
+
     private TaskViews viewsFor(TaskEntry task, ResultQuery query) {
         shared.values().retainAll(open.stream().map(ResultSubscription::views).collect(Collectors.toSet()));
         // Without rows, a line needs them only to tell whether it is empty, or for globals that are aggregates of them.
@@ -141,12 +152,6 @@ public final class Subscriptions {
                         || !task.plan().gather().summaries().isEmpty());
         return shared.computeIfAbsent(
                 new Kind(task.id(), readsRows, query.share()),
-                _ -> new TaskViews(
-                        services,
-                        services.meter()
-                                .ordered(services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE)),
-                        task.id(),
-                        query.share(),
-                        readsRows));
+                _ -> new TaskViews(services, loopFor(readsRows), task.id(), query.share(), readsRows));
     }
 }

@@ -34,6 +34,9 @@ public final class RowView {
     /** Past this many, changes go through the stages without waiting for a result, so a long replay stays bounded. */
     private static final int MAX_PENDING_CHANGES = 1 << 18;
 
+    /** That is for a view that then judges every row again. Others keep fewer, which the collector would have to copy. */
+    private static final int FEW_PENDING_CHANGES = 1 << 14;
+
     private static final int SILENT_HOME_BYTES = 128;
 
     private final QueryPlan plan;
@@ -101,7 +104,8 @@ public final class RowView {
             growth.borrow(changes.length);
             copy(partition, RowChanges.decode(Objects.requireNonNull(plan.keyed()), changes, growth));
         }
-        if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > MAX_PENDING_CHANGES)) {
+        int most = summaries.isEmpty() ? FEW_PENDING_CHANGES : MAX_PENDING_CHANGES;
+        if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > most)) {
             digest();
         }
     }

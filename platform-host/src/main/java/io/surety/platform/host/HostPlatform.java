@@ -66,8 +66,8 @@ public final class HostPlatform implements Platform, AutoCloseable {
         this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
         this.controlLoop = new HostLoop(new DefaultEventExecutor(threads("control")), halt);
         this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
-        this.workers = loopPerCore("worker");
-        this.subscriberLoops = loopPerCore("results");
+        this.workers = loopPerCore("worker", 0);
+        this.subscriberLoops = loopPerCore("results", 1);
         this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
         try {
             network.bind(peerBindAddress);
@@ -77,9 +77,10 @@ public final class HostPlatform implements Platform, AutoCloseable {
         }
     }
 
-    private List<HostLoop> loopPerCore(String name) {
+    private List<HostLoop> loopPerCore(String name, int more) {
         DefaultThreadFactory factory = threads(name);
-        return IntStream.range(0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
+        return IntStream.range(
+                        0, more + Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
                 .mapToObj(_ -> new HostLoop(new DefaultEventExecutor(factory), halt))
                 .toList();
     }
