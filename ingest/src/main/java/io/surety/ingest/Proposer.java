@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
     static final int LINGER_MS = 30;
 
+    /** Several nodes' batches of one tick come within this time. */
+    private static final int LEAST_LINGER_MS = 2;
+
     /** A steady stream may never overlap by chance, so every so often a lone batch lingers to find out. */
     private static final int PROBE_EVERY = 32;
 
@@ -103,8 +106,8 @@ final class Proposer {
             flushSoon();
         } else if (linger == null) {
             long waitMs = lastBatchesMs + LINGER_MS - clock.monotonicMs();
-            if (waitMs > 0 && (crowded || ++loneBatches % PROBE_EVERY == 0)) {
-                linger = loop.schedule(waitMs, this::flush);
+            if (crowded || (waitMs > 0 && ++loneBatches % PROBE_EVERY == 0)) {
+                linger = loop.schedule(Math.max(waitMs, LEAST_LINGER_MS), this::flush);
             } else {
                 flushSoon();
             }

@@ -13,8 +13,10 @@ import io.surety.api.ResultQuery;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Role;
+import io.surety.server.request.Crowds;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
+import io.surety.server.request.Routes;
 import io.surety.server.watch.MeteredGateway;
 import java.util.HexFormat;
 import java.util.List;
@@ -46,7 +48,12 @@ public final class Endpoints {
             MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Parsers parsers, Executor compiler) {
         this.gateway = gateway;
         ReadingsCall readings = new ReadingsCall(
-                gateway, merger, parsers, new LargeBodies(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+                gateway,
+                new Routes(gateway, merger.loop()),
+                new Crowds(merger.loop()),
+                merger,
+                parsers,
+                new LargeBodies(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);

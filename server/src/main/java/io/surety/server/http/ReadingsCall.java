@@ -7,7 +7,9 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.request.Arrival;
+import io.surety.server.request.Crowds;
 import io.surety.server.request.Merger;
+import io.surety.server.request.Routes;
 import io.surety.server.request.Summary;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.Text;
@@ -32,7 +34,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes readings as text, and answers with their verdicts. */
-record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, LargeBodies largeBodies) {
+record ReadingsCall(
+        MeteredGateway gateway, Routes routes, Crowds crowds, Merger merger, Parsers parsers, LargeBodies largeBodies) {
     static final List<String> PARAMETERS = List.of(
             "columns",
             "separator",
@@ -56,9 +59,11 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
         TextReader.Format format = format(request);
         TextOptions options = options(request);
         TicketClocks ticket = Tickets.clocksOf(request);
-        return gateway.route(request.name())
-                .thenCompose(route -> inTurn(
-                        request.body(), route, () -> save(request.body(), format, options, route, arrival, ticket)))
+        return routes.of(request.name())
+                .thenCompose(target -> inTurn(
+                        request.body(),
+                        target.route(),
+                        () -> save(request.body(), format, options, target, arrival, ticket)))
                 .thenApply(Reply::ok);
     }
 
@@ -74,9 +79,10 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
             Body body,
             TextReader.Format format,
             TextOptions options,
-            StreamRoute route,
+            Merger.Target target,
             Arrival arrival,
             @Nullable TicketClocks ticket) {
+        StreamRoute route = target.route();
         try (InputStream in = body.open()) {
             Text text = new Text(format, body::open, body.bytes(), options, false);
             TextReader reader =
@@ -91,7 +97,7 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, Larg
                 throw Arrival.sendAgain();
             }
             body.lease().take(Merger.bytesHeldBy(first));
-            return merger.save(new Merger.Target(route), first, true, arrival)
+            return crowds.together(route.id(), first.rows(), () -> merger.save(target, first, true, arrival))
                     .thenApply(verdicts -> Summary.of(verdicts, Summary.MAX_REJECTIONS));
         } catch (IOException e) {
             throw Body.unreadable(e);

@@ -91,6 +91,10 @@ public final class Merger {
         this.loop = loop;
     }
 
+    public ScheduledExecutorService loop() {
+        return loop;
+    }
+
     /** About how much memory a chunk holds until it has its verdicts, with its copy in a batch. */
     public static long bytesHeldBy(Chunk chunk) {
         long rowBytes = ROW_OVERHEAD_BYTES;
