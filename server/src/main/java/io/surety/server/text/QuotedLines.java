@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Spaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,9 +32,7 @@ final class QuotedLines {
                 boolean valid = reading.size() > 0;
                 // The rest of the text may settle a doubt that one line cannot.
                 if (valid || line.invalid().getFirst().detail().contains(Chunk.TWO_WAYS)) {
-                    if (ownSeen
-                            || own == null
-                            || (valid && !own.equals(reading.valuesOf(0, IntStream.range(0, own.size()))))) {
+                    if (ownSeen || own == null || (valid && !isLineOf(own, reading))) {
                         return true;
                     }
                     ownSeen = true;
@@ -43,5 +42,18 @@ final class QuotedLines {
             throw new UncheckedIOException(e);
         }
         return false;
+    }
+
+    /** A table's text is cut short where it begins or ends its record. */
+    private static boolean isLineOf(List<Object> own, ReadingBatch line) {
+        List<Object> values = line.valuesOf(0, IntStream.range(0, own.size()));
+        return IntStream.range(0, own.size())
+                .allMatch(column -> own.get(column).equals(values.get(column))
+                        || (line.schema().mayBeNull(column)
+                                && own.get(column) instanceof String text
+                                && text.replace("\"", "")
+                                        .lines()
+                                        .map(Spaces::strip)
+                                        .anyMatch(values.get(column)::equals)));
     }
 }

@@ -48,6 +48,16 @@ class TableTextTest {
                 .isEqualTo("2000 1 north\ngate 3");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            since,home,fuse,feeder/2,1,3,"north/gate"/      | 2000 1 north/gate 3
+            feeder,since,home,fuse/"north/gate",2,1,3/      | 2000 1 north/gate 3
+            since,home,fuse,feeder/2,1,3,"north/2,4,3,gate" | lines 2 to 3 could be read two ways
+            """)
+    void orBeginOrEndItsRowUnlessItHoldsAnother(String lines, String expected) throws IOException {
+        assertThat(firstRow(TextReader.Format.CSV, lines)).startsWith(expected.replace('/', '\n'));
+    }
+
     private static String firstRow(TextReader.Format format, String lines) throws IOException {
         Text text = new Text(
                 format,
