@@ -48,7 +48,7 @@ final class RowHistory {
     /** Reads the array of a result's rows, at whose start the parser stands. */
     void addRows(int result, JsonParser rows, Consumer<String> problems) {
         while (rows.nextToken() == JsonToken.START_ARRAY) {
-            long id = next(rows).getLongValue();
+            long id = next(rows).getValueAsLong();
             int above = next(rows).getIntValue();
             int plugs = next(rows).getIntValue();
             double share = next(rows).getDoubleValue();
