@@ -24,6 +24,10 @@ final class Turns {
     /** They get this part in any case, if there is room, since it may be another stream that takes the rest. */
     private static final int LEAST_DIVISOR = 128;
 
+    /** While some are left behind, one whose last read had fewer messages rests, since a read costs more than several do. */
+    private static final int WORTH_A_READ = 12;
+
+    private static final long REST_MS = 200;
     private static final long SLIDE_MS = 1000;
 
     /** Runs a task on the loop, in so many milliseconds. */
@@ -36,6 +40,7 @@ final class Turns {
         private final Runnable read;
         private @Nullable StreamDefinition stream;
         private long lagMs;
+        private int messagesInRead;
         private @Nullable SequencedSet<Turn> line;
         private long ticket;
         /** About when its oldest unread reading was taken. */
@@ -51,6 +56,7 @@ final class Turns {
             if (stream != of) {
                 stream = of;
             }
+            messagesInRead++;
             lagMs = timeMs < clockMs ? Math.clamp(clockMs - timeMs, 0, Integer.MAX_VALUE) : 0;
         }
 
@@ -74,6 +80,8 @@ final class Turns {
     private final SequencedSet<Turn> patient = new LinkedHashSet<>();
     private final SequencedSet<Turn> perishable = new TreeSet<>(
             Comparator.<Turn>comparingLong(turn -> -turn.takenAtMs).thenComparingLong(turn -> turn.ticket));
+    private final SequencedSet<Turn> resting = new LinkedHashSet<>();
+    private boolean crowded;
     private long heldBytes;
     private long tickets;
     private long tickedAtMs;
@@ -92,7 +100,7 @@ final class Turns {
 
     /** Whether it may be read without joining a line. */
     boolean admits(Turn turn) {
-        return heldBytes < roomBytes && !(turn.isBehind(turn.lagMs) && turn.perishes());
+        return heldBytes < roomBytes && !((crowded || turn.isBehind(turn.lagMs)) && turn.perishes());
     }
 
     void take(long bytes) {
@@ -114,7 +122,9 @@ final class Turns {
         leave(turn);
         turn.takenAtMs = nowMs() - turn.lagMs;
         turn.ticket = tickets++;
-        turn.line = turn.perishes() ? perishable : patient;
+        boolean rests = crowded && turn.messagesInRead < WORTH_A_READ && !turn.isBehind(turn.lagMs + 2 * REST_MS);
+        turn.messagesInRead = 0;
+        turn.line = !turn.perishes() ? patient : rests ? resting : perishable;
         turn.line.add(turn);
         tickSoon();
     }
@@ -127,19 +137,25 @@ final class Turns {
     }
 
     private void tickSoon() {
-        if (!ticking && !(patient.isEmpty() && perishable.isEmpty())) {
+        if (!ticking && (crowded || !(resting.isEmpty() && patient.isEmpty() && perishable.isEmpty()))) {
             ticking = true;
             timer.after(Math.max(0, tickedAtMs + Ticks.TICK_MS - nowMs()), this::tick);
         }
     }
 
     private void tick() {
+        while (!resting.isEmpty() && nowMs() - resting.getFirst().takenAtMs - resting.getFirst().lagMs >= REST_MS) {
+            Turn rested = resting.removeFirst();
+            rested.line = perishable;
+            perishable.add(rested);
+        }
         callWaiting();
         long mostBytes = Math.clamp(heldBytes + roomBytes / LEAST_DIVISOR, roomBytes / BEHIND_DIVISOR, roomBytes);
         while (heldBytes < mostBytes && !perishable.isEmpty()) {
             call(perishable.getFirst());
         }
         tickedAtMs = nowMs();
+        crowded = !perishable.isEmpty();
         Turn oldest = patient.isEmpty() ? null : patient.getFirst();
         if (oldest != null && oldest.stream != null && oldest.isBehind(tickedAtMs - oldest.takenAtMs)) {
             holdOpen.accept(oldest.stream.name());

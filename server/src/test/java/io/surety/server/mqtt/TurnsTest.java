@@ -60,11 +60,27 @@ class TurnsTest {
         assertThat(read).containsExactly("newest");
         tickAfterReleasing(ROOM / 2);
         assertThat(read).containsExactly("newest", "older", "waited long");
-        assertThat(turns.admits(older)).isTrue();
-        assertThat(turns.admits(behind)).isFalse();
+
         tickAfterReleasing(ROOM / 2 + MESSAGE);
         assertThat(read).containsExactly("newest", "older", "waited long", "far behind", "further behind");
+        assertThat(turns.admits(older)).isTrue();
+        assertThat(turns.admits(behind)).isFalse();
         assertThat(heldOpen).isEmpty();
+    }
+
+    @Test
+    void whileSomeAreLeftBehindTheOthersAreReadLessOften() {
+        StreamDefinition stream = stream("");
+        turns.take(ROOM / 2);
+        for (int count = 0; count < 4; count++) {
+            join("behind", stream, 60_000);
+        }
+        tickAfterReleasing(0);
+        join("on time", stream, 0);
+        tickAfterReleasing(0);
+        nowMs += 200;
+        tickAfterReleasing(0);
+        assertThat(read).containsExactly("behind", "behind", "on time", "behind");
     }
 
     @Test
