@@ -41,16 +41,13 @@ public final class Server implements AutoCloseable {
 
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    /** These also shake hands, and a fleet that reconnects must leave cores for the results. */
-    private static final int MQTT_LOOPS = Math.clamp(CORES / 2, 1, 8);
-
     // A thread of its own, so that the kernel's queues are emptied whatever else is busy.
     private final EventLoopGroup accepting = loops("accept", 1);
     // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
     private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
     private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
-    private final EventLoopGroup mqttLoops =
-            new MultiThreadIoEventLoopGroup(MQTT_LOOPS, new DefaultThreadFactory("mqtt-io", true), Ticks.newFactory());
+    private final int mqttThreads;
+    private final EventLoopGroup mqttLoops;
     private final ScheduledExecutorService merging =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ScheduledExecutorService keeping =
@@ -67,7 +64,12 @@ public final class Server implements AutoCloseable {
     private int ingestPort;
     private int mqttPort;
 
-    private Server() {}
+    private Server(boolean secured) {
+        // Each sends batches of its own, so few are cheaper. But a fleet's handshakes need every core.
+        mqttThreads = Math.clamp(secured ? CORES : CORES / 2, 1, 8);
+        mqttLoops = new MultiThreadIoEventLoopGroup(
+                mqttThreads, new DefaultThreadFactory("mqtt-io", true), Ticks.newFactory());
+    }
 
     /** What a node needs of the compiler that this server has. */
     public static Replanner replanner() {
@@ -96,7 +98,7 @@ public final class Server implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         MeteredGateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
-        Server server = new Server();
+        Server server = new Server(access.secured());
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(
                 gateway, merger, registry, new Parsers(server.parsers, server.largeParsers), server.compiler);
@@ -109,7 +111,7 @@ public final class Server implements AutoCloseable {
                 server.keeping,
                 access,
                 new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES),
-                MQTT_BUDGET_BYTES / 2 / MQTT_LOOPS);
+                MQTT_BUDGET_BYTES / 2 / server.mqttThreads);
         Listener listener = new Listener(server.accepting, NioServerSocketChannel::new, access, bindHost);
         try {
             server.httpPort = listener.listen(
