@@ -48,6 +48,9 @@ final class WindowRows {
     private final @Nullable EarlyFilter filter;
     private boolean failsAtOnce;
     private boolean someReadingOrBoundFails;
+    /** From then until its result is aggregated the window must stay as it is, though in a hold more of it may close. */
+    private boolean hasSlid;
+
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
@@ -158,7 +161,8 @@ final class WindowRows {
         if (window.isEmpty() && !aggregates.moveThresholds(scalars, slice)) {
             return false;
         }
-        if (!window.slideTo(scalars.windowEnd(), slice) || !aggregates.moveThresholds(scalars, slice)) {
+        hasSlid = hasSlid || window.slideTo(scalars.windowEnd(), slice);
+        if (!hasSlid || !aggregates.moveThresholds(scalars, slice)) {
             return false;
         }
         for (Accumulator accumulator : window.accumulators()) {
@@ -166,6 +170,7 @@ final class WindowRows {
                 return false;
             }
         }
+        hasSlid = false;
         changed.grow(window.groupCapacity());
         rows.grow(window.groupCapacity());
         aggregates.findChanged(changed);

@@ -19,7 +19,7 @@ public final class IndexDisk {
         return new ValueIndexes(disk, "index", runEntries);
     }
 
-    SimulatedDisk faults() {
+    public SimulatedDisk faults() {
         return machine.disk();
     }
 }
