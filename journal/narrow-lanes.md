@@ -27,8 +27,7 @@ of that step may be the machine.
 
 | change | its own methods, before | after |
 | --- | --- | --- |
-| Comparing and counting for two tasks | 4.1 | 2.9 |
-| Their decoding | 2.9 | 1.2 |
+| Decoding, comparing and counting for two tasks | 7.0 | 3.5 |
 | Verdicts | 1.3 | 0.7 |
 | Sorting and writing the index, as ints in one pass | 3.3 | 1.1 |
 | Sealing | 2.5 | 1.5 |
@@ -42,6 +41,31 @@ The next slice was timed by `IngestBenchmark`, side by side, once:
 | `0606f4c3`, ids a page at a time and plainer loops: leader / judging on `moving` | 12.0 / 6.7 | 10.8 / 6.3 |
 | on `messy` | 22.3 / 14.8 | 22.3 / 12.7 |
 | on `churn` | 53.6 / 15.0 | 54.6 / 14.8 |
+
+## All together
+
+**Work on readings fell by about a quarter, and the goal of 30 ns is missed.** `b1de9cae` ran alternately with `577d28a1`, which adds these changes alone, on a machine with only AVX2 and no other work. No answer was wrong.
+Four profiles ran at once, on eight cores each:
+
+    surety bench flat-out --profile P --window 120 --fill 250 --seconds 170 --node-cores 2 --check-homes 200 --stages --seed 518207
+
+The JVMs were under a minute old, and their compilers still took 29 to 76 ns, so every figure is worse than a warm node's. The host was crowded in the first of the old runs.
+
+| | four stages, ns: before | after | million readings a CPU-second: before | after |
+| --- | --- | --- | --- | --- |
+| `moving` | 109, 107, 109 | 84, 77, 83 | 1.64, 1.61, 1.51 | 1.69, 1.87, 1.67 |
+| `messy` | 185, 178, 172 | 133, 128, 136 | 1.14, 1.16, 1.21 | 1.39, 1.43, 1.30 |
+| `text-keys` | 140, 125, 133 | 94, 97, 97 | 1.16, 1.35, 1.25 | 1.54, 1.52, 1.51 |
+| `churn` | 205, 192, 190 | 152, 149, 154 | 0.93, 0.92, 0.97 | 1.12, 1.10, 1.11 |
+
+On `moving`, keyed work fell from 42 to 24, blocks from 31 to 24, and counts from 21 to 19. Judging did not gain: it took 14 before, and 14 to 16 after.
+
+**What bounds it.** In the 45 ns profile no method has 1.4 ns. The dearest wait for memory or the kernel: windows' sparse counters, writing the block, keys' newest times, and matching keys.
+Counts take 13, about half of it for the fifth of a partition's values that are too sparse for planes. Decoding and numbering batches take 8, most of which senders' ids would remove.
+`hot-range` took 84 ns and `shuffled` 69, in one short, cold run each.
+
+**Ten million plugs** took 40 ns in one run with a 20 s window, before rows were fetched ahead. Of that, 25 follow a close, which is 125 ms of two cores against a goal of 100.
+About 3 of those ns learn rhythms in a stream's first minutes, and 6 make rows that change so often only in a short window. A close was not timed by the clock.
 
 ## Against the band
 
