@@ -55,6 +55,9 @@ public final class ControlReplica {
     public interface TaskRoots {
         void stateChanged();
 
+        /** Does most of the work of {@link #status} in short steps, between which results can be decided. */
+        CompletableFuture<?> prepareStatus();
+
         List<ClusterStatus.TaskStatus> status();
 
         List<ControlCalls.RangeLoad> rangeLoads();
@@ -217,7 +220,8 @@ public final class ControlReplica {
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(
                 ControlCalls.REPORT,
-                _ -> CompletableFuture.completedFuture(controller().report()));
+                _ -> Async.map(
+                        loop, controller().prepareReport(), _ -> controller().report()));
         office.serve(
                 ControlCalls.DECIDED,
                 id -> CompletableFuture.completedFuture(state().map()

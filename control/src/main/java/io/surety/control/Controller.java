@@ -228,6 +228,10 @@ final class Controller {
         return barriers.add(_ -> {}, replica.state().map().nodes().size());
     }
 
+    CompletableFuture<?> prepareReport() {
+        return roots.prepareStatus();
+    }
+
     ControlCalls.Report report() {
         return new ControlCalls.Report(
                 links.self(),

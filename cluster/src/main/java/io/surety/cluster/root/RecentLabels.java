@@ -8,79 +8,96 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a task's newest labels from what was decided, so it costs nothing unasked and outlives a change of controller. */
 final class RecentLabels {
-    private static final long SPAN_SECONDS = 60;
+    static final long SPAN_SECONDS = 60;
 
-    private int results;
-    private int approximate;
-    private int degraded;
-    private int delayed;
-    private int failed;
-    private double maxRankError;
-    private double minCoverage = 1;
-    private long ceilingMs;
-    private long delayMs;
-    private long maxDelayMs;
-    private String cause = "";
-    private @Nullable String failure;
+    private final ControlMachine machine;
+    private final NavigableMap<Long, Sum> byResult = new TreeMap<>();
 
-    /** A task's newest labels, and why its query fails at the newest result, if it does. */
-    record Sum(Achieved achieved, @Nullable String failure) {}
+    /** Some results' labels, and why the query fails at the newest, if it does. */
+    record Sum(Achieved achieved, @Nullable String failure) {
+        private static Sum of(QueryPlan plan, DecidedRun run) {
+            ResultHeader header = run.header();
+            Globals globals = run.globals();
+            String failure = header.failureAt(plan, run.first(), globals);
+            boolean delayed = header.delayed(run.first());
+            long tookMs = header.ceilingMs() == 0 ? 0 : header.decidedAtMs() - run.first() * 1000;
+            return new Sum(
+                    new Achieved(
+                            1,
+                            header.exact(globals) ? 0 : 1,
+                            header.degraded(globals) ? 1 : 0,
+                            delayed ? 1 : 0,
+                            failure == null ? 0 : 1,
+                            globals.rankError(),
+                            header.coverage().share(),
+                            header.ceilingMs(),
+                            tookMs,
+                            Math.max(0, tookMs),
+                            delayed || header.degraded(globals) ? header.shownCause() : ""),
+                    failure);
+        }
 
-    private RecentLabels() {}
+        private Sum plusOlder(Sum other) {
+            Achieved older = other.achieved;
+            // A task with any delayed result is shown as delayed, so that one's cause goes before a newer degraded
+            // one's.
+            boolean olderCause = achieved.delayed() == 0
+                    && (older.delayed() > 0 || achieved.cause().isEmpty());
+            return new Sum(
+                    new Achieved(
+                            achieved.results() + older.results(),
+                            achieved.approximate() + older.approximate(),
+                            achieved.degraded() + older.degraded(),
+                            achieved.delayed() + older.delayed(),
+                            achieved.failed() + older.failed(),
+                            Math.max(achieved.maxRankError(), older.maxRankError()),
+                            Math.min(achieved.minCoverage(), older.minCoverage()),
+                            achieved.ceilingMs(),
+                            achieved.delayMs(),
+                            Math.max(achieved.maxDelayMs(), older.maxDelayMs()),
+                            olderCause ? older.cause() : achieved.cause()),
+                    failure);
+        }
+    }
+
+    RecentLabels(ControlMachine machine) {
+        this.machine = machine;
+    }
 
     /** Null while this node's copy of the newest result is under repair. */
-    static @Nullable Sum of(ControlMachine machine, TaskEntry task, long newest) {
+    @Nullable
+    Sum upTo(TaskEntry task, long newest) {
+        var _ = read(task, newest, Integer.MAX_VALUE);
+        return byResult.containsKey(newest)
+                ? byResult.descendingMap().values().stream()
+                        .reduce(Sum::plusOlder)
+                        .orElseThrow()
+                : null;
+    }
 
-        RecentLabels sum = new RecentLabels();
+    /** Reads so many of the labels that it lacks, and says whether more are left. */
+    boolean read(TaskEntry task, long newest, int most) {
         long after = Math.max(task.start(), newest - SPAN_SECONDS);
+        byResult.headMap(after, true).clear();
+        int left = most;
         try {
             for (long end = newest; end > after; end -= task.plan().slideSeconds()) {
-                DecidedRun run = DecidedRun.from(machine, task, end);
-                sum.addOlder(task.plan(), end, run.header(), run.globals());
+                if (!byResult.containsKey(end)) {
+                    if (left-- == 0) {
+                        return true;
+                    }
+                    byResult.put(end, Sum.of(task.plan(), DecidedRun.from(machine, task, end)));
+                }
             }
         } catch (MissingSlidesException _) {
             // Older results are no longer retained, or are under repair.
         }
-        return sum.results == 0 ? null : new Sum(sum.total(), sum.failure);
-    }
-
-    private void addOlder(QueryPlan plan, long windowEnd, ResultHeader header, Globals globals) {
-        String failsWith = header.failureAt(plan, windowEnd, globals);
-        long tookMs = header.ceilingMs() == 0 ? 0 : header.decidedAtMs() - windowEnd * 1000;
-        if (results++ == 0) {
-            ceilingMs = header.ceilingMs();
-            delayMs = tookMs;
-            failure = failsWith;
-        }
-        failed += failsWith == null ? 0 : 1;
-        approximate += header.exact(globals) ? 0 : 1;
-        degraded += header.degraded(globals) ? 1 : 0;
-        delayed += header.delayed(windowEnd) ? 1 : 0;
-        maxRankError = Math.max(maxRankError, globals.rankError());
-        minCoverage = Math.min(minCoverage, header.coverage().share());
-        maxDelayMs = Math.max(maxDelayMs, tookMs);
-        // A task with any delayed result is shown as delayed, so that one's cause goes before a newer degraded one's.
-        if (header.delayed(windowEnd) ? delayed == 1 : cause.isEmpty() && header.degraded(globals)) {
-            cause = header.shownCause();
-        }
-    }
-
-    private Achieved total() {
-        return new Achieved(
-                results,
-                approximate,
-                degraded,
-                delayed,
-                failed,
-                maxRankError,
-                minCoverage,
-                ceilingMs,
-                delayMs,
-                maxDelayMs,
-                cause);
+        return false;
     }
 }

@@ -9,22 +9,20 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
 import io.surety.control.history.Absences;
+import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.query.manifest.Replanner;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps a root running for every started task, for as long as this node leads the control group. */
 public final class Roots implements ControlReplica.TaskRoots {
-    private record Newest(long taskId, long windowEnd) {}
+    private static final int LABELS_A_STEP = 4;
 
-    private final Map<Newest, RecentLabels.@Nullable Sum> sums = new HashMap<>();
-    private long summedInSecond;
     private final NodeServices services;
     private final ControlReplica control;
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
@@ -32,6 +30,7 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final StoredPlans storedPlans;
     private final Interruptions interruptions;
     private final Commits commits;
+    private CompletableFuture<?> readingLabels = CompletableFuture.completedFuture(true);
 
     public Roots(NodeServices services, ControlReplica control, Replanner replanner, Absences absences) {
         this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
@@ -57,6 +56,18 @@ public final class Roots implements ControlReplica.TaskRoots {
                             stream.id(), id -> new StreamRoots(services, control, commits, stream, map.tasksOf(id)))
                     .advance();
         }
+    }
+
+    @Override
+    public CompletableFuture<?> prepareStatus() {
+        if (readingLabels.isDone()) {
+            readingLabels = Async.all(
+                    control.loop(),
+                    control.state().map().tasks().stream()
+                            .map(task -> readLabels(task.id(), RecentLabels.SPAN_SECONDS / LABELS_A_STEP))
+                            .toList());
+        }
+        return readingLabels;
     }
 
     @Override
@@ -111,7 +122,7 @@ public final class Roots implements ControlReplica.TaskRoots {
                 : lagSeconds > 0
                         ? root.waitingFor()
                         : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
-        RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
+        RecentLabels.Sum recent = newest == null ? null : root.labels().upTo(task, newest);
         String failure = stop != null ? stop.cause() : recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(
                 task.name(),
@@ -124,14 +135,23 @@ public final class Roots implements ControlReplica.TaskRoots {
                 recent == null ? null : recent.achieved());
     }
 
-    /** Every node asks for the status, and a sum reads a minute of results on the loop that the roots run on. */
-    private RecentLabels.@Nullable Sum recent(TaskEntry task, long newest) {
-        long second = services.links().clock().nowMs() / 1000;
-        if (second != summedInSecond) {
-            summedInSecond = second;
-            sums.clear();
+    /** Says whether more are left. */
+    private boolean readSomeLabels(long taskId) {
+        TaskEntry task = control.state().map().task(taskId).orElse(null);
+        StreamRoots roots = task == null ? null : streams.get(task.streamId());
+        if (task == null || roots == null) {
+            return false;
         }
-        return sums.computeIfAbsent(
-                new Newest(task.id(), newest), _ -> RecentLabels.of(control.machine(), task, newest));
+        TaskRoot root = roots.rootOf(task);
+        return root.labels().read(task, task.resultThrough(root.resultsThrough()), LABELS_A_STEP);
+    }
+
+    /** A backfill may decide results faster than they are read, so the steps are counted. */
+    private CompletableFuture<Boolean> readLabels(long taskId, long stepsLeft) {
+        return Async.call(
+                control.loop().upkeep(),
+                () -> readSomeLabels(taskId) && stepsLeft > 1
+                        ? readLabels(taskId, stepsLeft - 1)
+                        : CompletableFuture.completedFuture(true));
     }
 }

@@ -52,6 +52,7 @@ final class TaskRoot {
     private final GatherProgress gather;
     private final ContractKeeper keeper;
     private final InputLabels inputs;
+    private final RecentLabels labels;
     private final Set<FeedId> deciding = new HashSet<>();
     private boolean justProven;
     private boolean stopped;
@@ -77,6 +78,7 @@ final class TaskRoot {
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastCoverage(task));
         this.inputs = new InputLabels(control, task, resultsThrough(), () -> loop.schedule(RETRY_DELAY_MS, wake));
+        this.labels = new RecentLabels(control.machine());
         ClusterClock clock = services.links().clock();
         this.keeper = new ContractKeeper(
                 loop,
@@ -94,6 +96,10 @@ final class TaskRoot {
 
     long resultsThrough() {
         return control.machine().decidedThrough(FeedId.results(taskId));
+    }
+
+    RecentLabels labels() {
+        return labels;
     }
 
     /** Has it look again, in its turn by priority. */
