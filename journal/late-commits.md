@@ -14,7 +14,7 @@ The result in the test now waits in that commit, and is stamped when the majorit
 the same label, so the label must be fixed before the last write that makes it durable, and that write can be held up like any other. A later entry that corrects the stamp only moves
 the gap to that entry. Followers that refuse a header past its deadline would not help either: under Raft the old leader has the longest log, wins the election and commits it.
 
-**Cost.** One more commit of the control group for each live result, before it can be read. Backfills have none.
+**Cost.** One more commit of the control group for each live result, before it can be read. Backfills have none. Within 30 ms of another commit, [a round trip now stands in for it](the-close-traced.md#commits).
 
 **Test.** `TrueLabelsTest.aResultThatWaitedForTheMajorityIsDelayed`, which failed before.
 
