@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * How a client sends.
  *
- * @param batchInterval a partition is sent one small batch in each such interval; sends in between are merged
+ * @param batchInterval a partition is sent one small batch in each such interval; sends in between are merged. Where
+ *     nodes lead many partitions each, it is up to six times as long.
  * @param batchesInFlight for each partition. With 1, an earlier send always wins an identity over a later one.
  * @param maxPendingBytes for each writer: the memory of readings with no verdict yet, past which sending blocks
  * @param silence how long a node may leave a ping unanswered before its batches go to another

@@ -72,6 +72,23 @@ class OutboxTest {
     }
 
     @Test
+    void smallSendsThatAddUpToOneWaitForTheTick() {
+        outbox.mergeUpTo(0, 1_000_000);
+        for (int sends = 0; sends < 20; sends++) {
+            send(1_000);
+        }
+        assertThat(outbox.take(0, false, true)).isNull();
+    }
+
+    @Test
+    void aFlushStirsALaneThatAwaitsItsTick() {
+        send(1);
+        assertThat(outbox.takeStirred()).containsExactly(0);
+        var _ = outbox.sealAll();
+        assertThat(outbox.takeStirred()).containsExactly(0);
+    }
+
+    @Test
     void aLargeSendStaysWhole() {
         send(100_000);
         send(1);
