@@ -190,12 +190,12 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         return position() == startedAt;
     }
 
-    /** The work that no reader waits for gives way, but not so far as to fall behind. */
+    /** The work that no reader waits for gives way, even if it has slipped past one close, but not so far as to fall further behind. */
     @Override
     public boolean standsBy() {
         boolean awaited =
                 duty.first() && host.running().map(Operator::isAwaited).orElse(true);
-        return !awaited && partition.closedThrough() <= position() + 1;
+        return !awaited && partition.closedThrough() <= position() + 2;
     }
 
     @Override
