@@ -1,6 +1,6 @@
 # The CPU around the readings
 
-**With many partitions, nodes now take about 40% less. On the main job they take 6% less, and flat out no less.** The targets of 0.2 cores live and of 17 ns a reading are missed by far. The last section says what bounds them.
+**With many busy partitions, nodes now take about 40% less. With idle ones they take 10% less, on the main job 6%, and flat out no less.** The targets of 0.2 cores live and of 17 ns a reading are missed by far. The last section says what bounds them.
 
 ## The count
 
@@ -41,7 +41,7 @@ Senders' batches queue for the main loop one at a time, which mends the starved 
 
 ## What each gains
 
-`03bcfd9b` has a switch for each name (`-Doff=NAME`, or `all`). Three rounds ran on an otherwise idle 32-core machine with one disk, on untrained JVMs about a minute old. No answer was wrong, and no reading refused.
+`6754f44d` has a switch for each name (`-Doff=NAME`, or `all`), and `03bcfd9b` the same on the final code. Three rounds ran on an otherwise idle 32-core machine with one disk, on untrained JVMs about a minute old. No answer was wrong, and no reading refused.
 Eight clusters ran at once, each on four cores with its sender: `bench steady --window 120 --fill 200 --seconds 50`. So compare the rows, and do not quote them alone.
 
 | live, 6 partitions | cores | threads given a core, a second | acknowledgement p99, ms | delay p50, ms |
@@ -71,6 +71,10 @@ Four clusters then ran at once, on eight cores each:
 | flat out on three nodes: million a CPU-second | 3.11, 3.24, 3.05 | 3.15, 3.39, 3.10 |
 
 These changes were not timed apart at 252 partitions. By thread, the workers and the main loop each lost over 0.5 cores, the log 0.19, forces of feeds 0.16 and the binary port 0.13.
+Both sides had the limit on partitions for each core lifted.
+
+**An idle partition is still dear.** With 108 partitions, Voltline's tasks and 2,000 plugs, three young nodes took 1.19 cores, against 1.32 on `53330b7e`, in one pair on a busy machine. Without the compilers that is 2 ms a second for each replica.
+Each still commits a close, runs its operators, writes its feeds and answers its pulls for every slide.
 
 ## What lost, or was not built
 
