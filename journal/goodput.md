@@ -70,3 +70,25 @@ All were back at the present 10 to 20 s after the load fell. On a quieter machin
 | Let the sender drop what is certainly late. | It needs the stream's clock, and cannot tell `late` from `duplicate` or `conflict`. |
 
 None was built. The ten-machine run has not been repeated.
+
+## With the new engine
+
+The target is to save 80% of capacity when three times that is offered, and 50% at ten times. **It is missed.** If a refusal costs a share r of a save, a sender at k times capacity gets (1 - kr) / (1 - r) of it. So the targets need r under 9% and 5%, and each gain in saving makes that harder.
+
+A batch whose rows are all late, and each after its key's newest reading, now gets one run of verdicts with nothing copied. The main loop decodes only the times of a batch that is held up.
+
+One run on a busy machine, with no `outage`. Three nodes shared two cores, and five senders of 600,000 plugs each had six others. Results were not checked, and the old path was not run.
+
+| offered, million/s | saved in each 5 s | refused |
+| --- | --- | --- |
+| 10 | 5.7, 2.9, 3.3 | up to 8 |
+| 20 | 4.1, 3.7, 3.8, 3.0 | up to 18 |
+| 60 | 2.1, 1.7, 0.1, 0.4 | up to 60 |
+| then 3 | 5.3, 3.0 | none after 10 s |
+
+Capacity was about 5.5 million/s in those young JVMs. So it saved two thirds at 3.6 times, and a fifth at 11 times. A refusal cost about 11 ns: half to decode the batch and find its keys, and half on the way there.
+At 60 million/s the nodes used only three quarters of their cores, so the senders may have been too slow to regain the edge of the lateness. Rates past the fleet's size also give each key several readings a second, which are dearer to save.
+
+With `outage` nothing is refused, and the sender just falls behind. Three cold nodes on one shared core were offered 8 million/s. They saved 0.2 to 2 million in every 5 s of the next 80, more as they warmed, and refused none.
+
+Admission was not charged for a reading's close. Sealing already runs in the queue whose wait decides a 429, and to refuse readings for the sake of tasks would turn a delay into a loss.
