@@ -10,8 +10,12 @@ import io.surety.control.catalog.VertexEntry;
 import io.surety.dataflow.host.Duty;
 import io.surety.dataflow.host.FeedPart;
 import io.surety.dataflow.load.PartLoop;
+import io.surety.mesh.Links;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.protocol.SuretyException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,6 +131,17 @@ final class PartitionOperators {
         return part;
     }
 
+    /** Were none awaited in place of a replica that is gone or cold, its rows would wait among all the spare ones. */
+    private String awaitedOf(Placement placement) {
+        Links links = services.links();
+        Collection<String> cold = services.control().state().attendance().cold();
+        return Collections.min(
+                placement.computing(),
+                Comparator.comparing((String node) ->
+                                !node.equals(links.self()) && !links.peers().reachable(node))
+                        .thenComparing(cold::contains));
+    }
+
     private Duty dutyOf(PartitionEntry entry, int priority, boolean lightened) {
         String self = services.links().self();
         Placement placement = entry.placement();
@@ -142,7 +157,7 @@ final class PartitionOperators {
                 entry.through(),
                 entry.pending(),
                 placement.inTransitAt(self),
-                self.equals(first),
+                self.equals(awaitedOf(placement)),
                 lightened,
                 stores,
                 sources);
