@@ -34,6 +34,10 @@ public final class Session implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final long PROGRESS_EVERY_MS = 10_000;
     private static final long STALL_MS = 120_000;
+
+    /** Cold nodes fall behind a fleet of millions while they learn its keys. */
+    private static final long COLD_MS = 90_000;
+
     private static final long CAUGHT_UP_SECONDS = 3;
 
     private final ClusterApi api;
@@ -87,7 +91,7 @@ public final class Session implements AutoCloseable {
 
     /** Waits until the feed and the results have reached the present, then moves the stream to the wall clock. */
     public void goLive() throws IOException, InterruptedException {
-        await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
+        await("the present", COLD_MS, () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
         feeder.releaseClock();
         api.apply(manifest("wall"), false);
         if (sink instanceof MqttSink homes) {
@@ -192,13 +196,19 @@ public final class Session implements AutoCloseable {
     }
 
     private void await(String goal, Distance distance) throws IOException, InterruptedException {
+        await(goal, 0, distance);
+    }
+
+    /** @param recedesMs for how long the goal may first move away */
+    private void await(String goal, long recedesMs, Distance distance) throws IOException, InterruptedException {
+        long recedesUntilMs = System.currentTimeMillis() + recedesMs;
         long nearest = Long.MAX_VALUE;
         long nearerAtMs = System.currentTimeMillis();
         long shownAtMs = nearerAtMs;
         long savedThen = tally.saved();
         for (long left = distance.seconds(); left > 0; left = distance.seconds()) {
             long nowMs = System.currentTimeMillis();
-            if (left < nearest) {
+            if (left < nearest || nowMs < recedesUntilMs) {
                 nearest = left;
                 nearerAtMs = nowMs;
             } else if (nowMs - nearerAtMs > STALL_MS) {
