@@ -82,7 +82,7 @@ final class Pacer {
             hasTurnAhead = true;
             loop.executeAhead(ownerId, () -> {
                 hasTurnAhead = false;
-                takeAhead().ifPresent(Runnable::run);
+                return takeAhead();
             });
         }
     }

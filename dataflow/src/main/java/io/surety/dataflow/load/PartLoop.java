@@ -2,6 +2,8 @@ package io.surety.dataflow.load;
 
 import io.surety.platform.Platform;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** One replica's view of its worker loop, which times every step that it runs there. */
 public final class PartLoop extends WorkerLoop {
@@ -20,11 +22,13 @@ public final class PartLoop extends WorkerLoop {
 
     /** Runs a slice of a task's operators, at the priority of some work. */
     public void executeSlice(long taskId, Work work, Urgency urgency, Runnable slice) {
-        worker().submit(work, urgency, () -> {
-            long sliceNanos = charge(slice, true);
-            nanosByTask.merge(taskId, sliceNanos, Long::sum);
-            return sliceNanos;
-        });
+        worker().submit(work, urgency, () -> runSlice(taskId, slice));
+    }
+
+    private long runSlice(long taskId, Runnable slice) {
+        long sliceNanos = charge(slice, true);
+        nanosByTask.merge(taskId, sliceNanos, Long::sum);
+        return sliceNanos;
     }
 
     /** How long the next {@link #executeInBackground} must be put off, at the node's pace for such work. */
@@ -33,8 +37,14 @@ public final class PartLoop extends WorkerLoop {
     }
 
     /** Runs a slice that only gets ready for the next slide, once the cores are no longer wanted for the last one's results. */
-    public void executeAhead(long taskId, Runnable slice) {
-        Runnable submit = () -> executeSlice(taskId, new Work.Task(taskId), Urgency.AHEAD, slice);
+    public void executeAhead(long taskId, Supplier<Optional<Runnable>> ifStillWanted) {
+        Runnable submit = () -> worker().submit(
+                        new Work.Task(taskId),
+                        Urgency.AHEAD,
+                        () -> ifStillWanted
+                                .get()
+                                .map(slice -> runSlice(taskId, slice))
+                                .orElse(0L));
         long restMs = pace.restBeforePreparing();
         if (restMs == 0) {
             submit.run();
