@@ -66,8 +66,24 @@ By alternate seconds, the median went from 56 to 47 ms through faults. Afterward
 In the three slowest slides of that run the root stood still for 35 to 55 ms, and went on just as some node logged a status. A status read a minute of every task's labels in one step of the roots' loop, and its cache ended with each second, at the close.
 Each label is now read once, four at a time.
 
+That deferral moved `OverloadTest` over an edge, where the workers are nearly full. A standby that had slipped past one close counted as awaited, and went before the first replica. It may now slip by one slide more, which took the worst header there from over 900 ms to 774.
+
+## All together
+
+One run with a new seed, `--window 300 --faults 10`, while the machine's load was over 60: the worst delay was 180 ms after a pause, 136 after a kill and 110 after a restart, and the median 50. **The 100 ms is missed.**
+
+## Pairs of twelve nodes
+
+`bench pairs --node-count 12 --window 100` ran twice. Both ran out of time before their answers had been checked, and **neither shows that the target of 500 ms is met.**
+
+| the nodes | worst delay | why |
+| --- | --- | --- |
+| One core each, 13 faults, timed at the subscribers' nodes | 276 ms for `outliers_1h`; 952 for `outliers_24h`, degraded | So short a window keeps `fleet_now` late, and a restarted node is full. That passed for an overload, and the task seems to have lost its spare replicas. Relief has since been changed not to do that. |
+| Eight cores between them on a full machine, 9 faults | 323 ms after a pause, 812 after a kill and 1,283 after a restart. The median was 299. | Starved leaders were taken for silent. In the worst case, while two nodes were refilling, a partition had no leader for about 0.7 s. |
+
 ## What is left
 
+- Counts are asked of a third replica only once the first two are unreachable, which is most of those 276 ms.
 - Collections of 5 to 20 ms at the controller, and the disk's slow forces, make the healthy tail. **The p99 of 20 ms is missed.**
 - Moving the trees takes 3 ms of the path. An overlay could give exact ranks without that.
 - A slack that grew in a backfill takes minutes to shrink. One take-over at a close came after 67 ms of silence, and another after 38.
