@@ -17,11 +17,6 @@ record OldSurroundings(Cutoffs cutoffs, Tenure tenure) implements Surroundings {
     }
 
     @Override
-    public long dueThrough(long clockMs) {
-        return cutoffs.dueThrough(clockMs);
-    }
-
-    @Override
     public long latenessMs(long slide) {
         return cutoffs.timetable().latenessMs(slide);
     }

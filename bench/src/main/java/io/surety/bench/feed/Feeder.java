@@ -119,11 +119,6 @@ public final class Feeder implements AutoCloseable {
         }
     }
 
-    /** Where the manual clock is known to be. */
-    public synchronized long clockMs() {
-        return clockMs;
-    }
-
     /**
      * Whether every parcel has its verdicts, and a manual clock has closed the last second.
      *

@@ -23,10 +23,6 @@ final class BasePreview {
         this.waiters = new Waiters(loop);
     }
 
-    long slide() {
-        return changes.through();
-    }
-
     void offer(Span newest) {
         if (newest.through() > changes.through()) {
             changes = newest;

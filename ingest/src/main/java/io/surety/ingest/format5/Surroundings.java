@@ -10,8 +10,6 @@ public interface Surroundings {
 
     long lateThrough();
 
-    long dueThrough(long clockMs);
-
     long latenessMs(long slide);
 
     boolean oldRules();

@@ -55,10 +55,6 @@ public record ValueRange(int fromBucket, int toBucket) {
         return (long) (typical * StrictMath.pow(oddsBelow, SPREAD));
     }
 
-    public static int bucketOf(long value) {
-        return Buckets.of(value);
-    }
-
     public long lowestValue() {
         return Buckets.lowest(fromBucket);
     }

@@ -37,14 +37,6 @@ public final class WideSum {
         out.putSigned(low).putSigned(highOverSignedLow());
     }
 
-    /** Throws {@link ArithmeticException} if the sum does not fit. */
-    public long longValueExact() {
-        if (highOverSignedLow() != 0) {
-            throw new ArithmeticException("the sum does not fit 64 bits");
-        }
-        return low;
-    }
-
     BigInteger toBigInteger() {
         return BigInteger.valueOf(highOverSignedLow()).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
     }

@@ -12,16 +12,6 @@ public record Delivery(long after, long through, List<Piece> pieces) {
     /** One part's value at one slide. A split changes the parts, so no output may depend on how rows fall among them. */
     public record Piece(long slide, int part, byte[] value) {}
 
-    /** From a source with one part. */
-    public static Delivery of(Span span) {
-        return new Delivery(
-                span.after(),
-                span.through(),
-                span.items().stream()
-                        .map(item -> new Piece(item.slide(), 0, item.value()))
-                        .toList());
-    }
-
     /** For a source with one part. */
     public Span span() {
         return new Span(

@@ -6,7 +6,6 @@ import io.surety.operators.expression.Scalars;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline;
 import io.surety.operators.stage.Pipeline.FailedColumns;
-import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
@@ -77,18 +76,6 @@ public final class PartitionRows {
                 .filter(branch -> branch.feed() == feed)
                 .allMatch(
                         branch -> !branch.stages().isEmpty() && branch.stages().getFirst() instanceof Stage.Regroup);
-    }
-
-    /** Whether rows can change at a slide where no window's rows and no globals do. If so, skip no slide with rows. */
-    public static boolean readsWindowEnd(KeyedPlan plan) {
-        return plan.feeds().stream()
-                .flatMap(feed -> feed.stages().stream())
-                .anyMatch(stage -> stage instanceof Stage.Select(Expression filter, List<Expression> columns)
-                        && (readsWindowEnd(filter) || columns.stream().anyMatch(PartitionRows::readsWindowEnd)));
-    }
-
-    private static boolean readsWindowEnd(@Nullable Expression expression) {
-        return expression != null && expression.contains(Expression.WindowEnd.class::isInstance);
     }
 
     /** Works towards a slide's scalars, ahead of its changes, and says whether that is done. */

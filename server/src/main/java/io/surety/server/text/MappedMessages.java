@@ -78,10 +78,6 @@ public final class MappedMessages {
         return !mapping.csv().isEmpty();
     }
 
-    List<String> csvFields() {
-        return mapping.csv();
-    }
-
     MappedJson json() {
         return json;
     }
