@@ -25,10 +25,7 @@ public record InputFlaw(String task, Kind kind, long through) {
             return switch (this) {
                 case Approximate _ -> out.putByte(0);
                 case Withheld(HashRange keys, double coverage) ->
-                    out.putByte(1)
-                            .putVarint(keys.from())
-                            .putVarint(keys.to())
-                            .putLong(Double.doubleToLongBits(coverage));
+                    keys.write(out.putByte(1)).putLong(Double.doubleToLongBits(coverage));
                 case Failed(String cause) -> out.putByte(2).putString(cause);
                 case Gap(long from, long to) -> out.putByte(3).putSigned(from).putSigned(to);
             };
@@ -37,8 +34,7 @@ public record InputFlaw(String task, Kind kind, long through) {
         private static Kind read(ByteReader in) {
             return switch (in.getCount(3)) {
                 case 0 -> new Approximate();
-                case 1 ->
-                    new Withheld(new HashRange(in.getVarint(), in.getVarint()), Double.longBitsToDouble(in.getLong()));
+                case 1 -> new Withheld(HashRange.read(in), Double.longBitsToDouble(in.getLong()));
                 case 2 -> new Failed(in.getString());
                 default -> new Gap(in.getSigned(), in.getSigned());
             };

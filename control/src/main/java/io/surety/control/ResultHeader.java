@@ -50,10 +50,8 @@ public record ResultHeader(
 
     private static final Codec<List<Long>> NUMBERS = Codec.LONG.list();
     private static final Codec<List<Withheld>> WITHHELD = new Codec<Withheld>(
-                    (out, withheld) -> out.putVarint(withheld.partition)
-                            .putVarint(withheld.keys.from())
-                            .putVarint(withheld.keys.to()),
-                    in -> new Withheld(in.getCount(Integer.MAX_VALUE), new HashRange(in.getVarint(), in.getVarint())))
+                    (out, withheld) -> withheld.keys.write(out.putVarint(withheld.partition)),
+                    in -> new Withheld(in.getCount(Integer.MAX_VALUE), HashRange.read(in)))
             .list();
     private static final Codec<SortedMap<Integer, Inherited>> INHERITED = new Codec<Integer>(
                     (out, number) -> out.putVarint(number), in -> in.getCount(Integer.MAX_VALUE))

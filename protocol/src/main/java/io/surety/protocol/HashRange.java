@@ -1,5 +1,8 @@
 package io.surety.protocol;
 
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+
 /** The keys whose {@link Routing#hashOf hash} is at least {@code from} and below {@code to}. */
 public record HashRange(long from, long to) {
     public static final HashRange ALL = new HashRange(0, 1L << Integer.SIZE);
@@ -8,6 +11,14 @@ public record HashRange(long from, long to) {
         if (from < 0 || from >= to || to > 1L << Integer.SIZE) {
             throw new IllegalArgumentException("[" + from + ", " + to + ") is not a range of hashes");
         }
+    }
+
+    public static HashRange read(ByteReader in) {
+        return new HashRange(in.getVarint(), in.getVarint());
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        return out.putVarint(from).putVarint(to);
     }
 
     public long width() {

@@ -22,11 +22,8 @@ final class CombinerCalls {
 
     private static <Q, A> Method<About<Q>, A> about(String name, Method<Q, A> direct) {
         Codec<About<Q>> request = new Codec<>(
-                (out, about) -> direct.request()
-                        .write(out.putVarint(about.keys.from()).putVarint(about.keys.to()), about.request),
-                in -> new About<>(
-                        new HashRange(in.getVarint(), in.getVarint()),
-                        direct.request().read(in)));
+                (out, about) -> direct.request().write(about.keys.write(out), about.request),
+                in -> new About<>(HashRange.read(in), direct.request().read(in)));
         return new Method<>(name, Network.Lane.URGENT, request, direct.reply());
     }
 }

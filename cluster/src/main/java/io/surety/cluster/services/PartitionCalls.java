@@ -77,10 +77,8 @@ public final class PartitionCalls {
             "partition.extract",
             Network.Lane.BULK,
             new Codec<>(
-                    (out, request) -> request.blocks
-                            .write(out)
-                            .putVarint(request.keys.from())
-                            .putVarint(request.keys.to())
+                    (out, request) -> request.keys
+                            .write(request.blocks.write(out))
                             .putSigned(request.after)
                             .putVarint(request.skipped)
                             .putVarint(request.mostBytes)
@@ -88,7 +86,7 @@ public final class PartitionCalls {
                             .putBoolean(request.paced),
                     in -> new ExtractRequest(
                             FeedId.read(in),
-                            new HashRange(in.getVarint(), in.getVarint()),
+                            HashRange.read(in),
                             in.getSigned(),
                             in.getCount(Integer.MAX_VALUE),
                             in.getCount(Extract.MAX_BYTES),
@@ -100,13 +98,9 @@ public final class PartitionCalls {
             "partition.early-slide",
             Network.Lane.BULK,
             new Codec<>(
-                    (out, request) -> request.blocks
-                            .write(out)
-                            .putVarint(request.keys.from())
-                            .putVarint(request.keys.to())
-                            .putSigned(request.slide),
-                    in -> new EarlySlideRequest(
-                            FeedId.read(in), new HashRange(in.getVarint(), in.getVarint()), in.getSigned())),
+                    (out, request) ->
+                            request.keys.write(request.blocks.write(out)).putSigned(request.slide),
+                    in -> new EarlySlideRequest(FeedId.read(in), HashRange.read(in), in.getSigned())),
             new Codec<>((out, slide) -> slide.write(out), EarlySlide::read));
 
     public static final Method<byte[], byte[]> LEND =
@@ -208,17 +202,10 @@ public final class PartitionCalls {
             "partition.share",
             Network.Lane.URGENT,
             new Codec<>(
-                    (out, request) -> request.blocks
-                            .write(out)
-                            .putVarint(request.vertexId)
-                            .putVarint(request.keys.from())
-                            .putVarint(request.keys.to())
+                    (out, request) -> request.keys
+                            .write(request.blocks.write(out).putVarint(request.vertexId))
                             .putSigned(request.after),
-                    in -> new ShareRequest(
-                            FeedId.read(in),
-                            in.getVarint(),
-                            new HashRange(in.getVarint(), in.getVarint()),
-                            in.getSigned())),
+                    in -> new ShareRequest(FeedId.read(in), in.getVarint(), HashRange.read(in), in.getSigned())),
             Codec.SPAN);
 
     private PartitionCalls() {}
