@@ -9,11 +9,9 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -30,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * is given; verdicts are the caller's business. To build blocks from readings, {@link #addAll} and {@link #closeThrough}.
  */
 public final class BlockStore implements BlockSource {
-    private static final int CACHED_BLOCKS = 6;
-
-    /** Larger slides are cached fewer at a time, and the one that was used last always. */
-    private static final int CACHED_BYTES = 4 << 20;
-
     /** The kinds of open readings that a snapshot's format has. */
     public enum Kinds {
         LISTED,
@@ -44,15 +37,10 @@ public final class BlockStore implements BlockSource {
 
     private final StreamSchema schema;
     private final BlockColumns layout;
-    private final Supplier<SlideLog> log;
-    private final long origin;
     private final long hashSeed;
     private final Spares spares;
-    private final Stretches stretches;
+    private final LoggedBlocks logged;
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
-    private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
-    private long blockBytes;
-    private Runnable onCached = () -> {};
     private OpenTotals totals = new OpenTotals();
     private HashKeyTable keys;
     private long closedThrough;
@@ -65,12 +53,10 @@ public final class BlockStore implements BlockSource {
      */
     public BlockStore(StreamSchema schema, Supplier<SlideLog> log, long origin, long hashSeed) {
         this.schema = schema;
-        this.log = log;
-        this.origin = origin;
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
         spares = new Spares(layout);
-        stretches = new Stretches(layout, log);
+        logged = new LoggedBlocks(layout, log, origin, spares);
         keys = new HashKeyTable(schema, hashSeed);
         closedThrough = origin;
         floor = origin;
@@ -88,7 +74,7 @@ public final class BlockStore implements BlockSource {
 
     /** Those of its loop. */
     public Buffers buffers() {
-        return log.get().buffers();
+        return logged.buffers();
     }
 
     public long closedThrough() {
@@ -304,22 +290,17 @@ public final class BlockStore implements BlockSource {
 
     /** The heap that remembered blocks and spare arrays take. */
     public long cachedBytes() {
-        return blockBytes + stretches.heapBytes() + spares.heapBytes();
+        return logged.cachedBytes() + spares.heapBytes();
     }
 
     /** Names who hears that a read has made the caches larger, and may call {@link #shrinkCachesTo}. */
     public void whenCached(Runnable listener) {
-        onCached = listener;
+        logged.whenCached(listener);
     }
 
     /** Gives up what passes so many bytes, but for the block that was used last. Returns what the caches then take. */
     public long shrinkCachesTo(long mostBytes) {
-        if (cachedBytes() > mostBytes) {
-            stretches.clear();
-        }
-        while (blocks.size() > 1 && cachedBytes() > mostBytes) {
-            dropOldestBlock();
-        }
+        logged.shrinkCachesTo(mostBytes - spares.heapBytes());
         if (cachedBytes() > mostBytes) {
             spares.clear();
         }
@@ -327,9 +308,7 @@ public final class BlockStore implements BlockSource {
     }
 
     public void dropCaches() {
-        blocks.clear();
-        blockBytes = 0;
-        stretches.clear();
+        logged.dropCaches();
         spares.clear();
     }
 
@@ -355,99 +334,34 @@ public final class BlockStore implements BlockSource {
             totals.closed(open.get(closing));
             SlideReadings readings = open.remove(closing);
             lastClosedRows = readings.size();
-            Block block = readings.seal(buffers());
-            items.add(new Span.Item(closing, bytesToLog(closing, block)));
-            cache(closing, block);
+            items.add(logged.takeIn(closing, readings.seal(buffers())));
             readings.retire();
         }
-        // A replay finds most of its blocks already there, but a restored disk may have those of a longer history.
-        log.get().overrule(new Span(closedThrough, slide, items));
+        logged.append(new Span(closedThrough, slide, items));
         closedThrough = slide;
-    }
-
-    /** The log may have the same readings in an older format, which must not pass for another history. */
-    private byte[] bytesToLog(long slide, Block block) {
-        try {
-            byte[] held =
-                    log.get().heldThrough(slide - 1) < slide ? null : log.get().get(slide);
-            if (held != null
-                    && SortedBlocks.isOne(held)
-                    && block.hasSameReadings(new Block(layout, slide, held, buffers()))) {
-                return held;
-            }
-        } catch (MissingSlidesException _) {
-            // It was damaged, and is now a hole.
-        }
-        return block.bytes();
     }
 
     @Override
     public long nextBlock(long after) {
-        long from = Math.max(after, origin);
-        if (from >= closedThrough) {
-            return Long.MAX_VALUE;
-        }
-        long next = log.get().nextItem(from);
-        long held = log.get().heldThrough(from);
-        if (held < Math.min(next, closedThrough)) {
-            throw new MissingSlidesException("the block of slide " + (held + 1) + " is missing");
-        }
-        return next <= closedThrough ? next : Long.MAX_VALUE;
+        return logged.nextBlock(after, closedThrough);
     }
 
     @Override
     public Block read(long slide) {
         requireClosed(slide);
-        Block block = blocks.getAndMoveToLast(slide);
-        if (block != null) {
-            return block;
-        }
-        byte[] bytes = slide <= origin ? null : log.get().get(slide);
-        if (bytes == null) {
-            return new SlideReadings(layout, slide, spares).seal(buffers());
-        }
-        block = new Block(layout, slide, bytes, buffers());
-        cache(slide, block);
-        onCached.run();
-        return block;
+        return logged.read(slide);
     }
 
     @Override
     public int sizeOf(long slide) {
-        byte[] head = headOf(slide);
-        return SortedBlocks.isOne(head)
-                ? SortedBlocks.rowsIn(head)
-                : BlockFormat.Directory.read(head).rows();
+        requireClosed(slide);
+        return logged.sizeOf(slide);
     }
 
     @Override
     public Tiles readTiles(long slide, int from, int to) {
         requireClosed(slide);
-        BlockFormat.Directory directory = stretches.directoryOf(slide);
-        if (directory == null) {
-            byte[] head = blocks.containsKey(slide) || slide <= origin ? ByteArrays.EMPTY_ARRAY : headOf(slide);
-            if (head.length == 0 || SortedBlocks.isOne(head)) {
-                return read(slide).tiles(from, to);
-            }
-            if (head.length < BlockFormat.FIRST_READ_BYTES) {
-                return new Block(layout, slide, head, buffers()).tiles(from, to);
-            }
-            directory = BlockFormat.Directory.read(head);
-            if (directory.tilesStart() > head.length) {
-                directory = BlockFormat.Directory.read(log.get().getPart(slide, 0, directory.tilesStart()));
-            }
-        }
-        long before = stretches.heapBytes();
-        Tiles tiles = stretches.read(slide, directory, from, to);
-        if (stretches.heapBytes() > before) {
-            onCached.run();
-        }
-        return tiles;
-    }
-
-    private byte[] headOf(long slide) {
-        requireClosed(slide);
-        return log.get().getPart(slide, 0, BlockFormat.FIRST_READ_BYTES);
+        return logged.readTiles(slide, from, to);
     }
 
     /**
@@ -502,17 +416,5 @@ public final class BlockStore implements BlockSource {
         if (slide > closedThrough) {
             throw new MissingSlidesException("slide " + slide + " has not closed at this replica");
         }
-    }
-
-    private void cache(long slide, Block block) {
-        Block replaced = blocks.putAndMoveToLast(slide, block);
-        blockBytes += block.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
-        while (blocks.size() > CACHED_BLOCKS || (blocks.size() > 1 && blockBytes > CACHED_BYTES)) {
-            dropOldestBlock();
-        }
-    }
-
-    private void dropOldestBlock() {
-        blockBytes -= blocks.removeFirst().heapBytes();
     }
 }

@@ -1,0 +1,163 @@
+package io.surety.storage.block;
+
+import io.surety.platform.Buffers;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Supplier;
+
+/** A {@link BlockStore}'s closed slides: their log, and the blocks and stretches of it that were used last. */
+final class LoggedBlocks {
+    private static final int CACHED_BLOCKS = 6;
+
+    /** Larger slides are cached fewer at a time, and the one that was used last always. */
+    private static final int CACHED_BYTES = 4 << 20;
+
+    private final BlockColumns layout;
+    private final Supplier<SlideLog> log;
+    private final long origin;
+    private final Spares spares;
+    private final Stretches stretches;
+    private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
+    private long blockBytes;
+    private Runnable onCached = () -> {};
+
+    LoggedBlocks(BlockColumns layout, Supplier<SlideLog> log, long origin, Spares spares) {
+        this.layout = layout;
+        this.log = log;
+        this.origin = origin;
+        this.spares = spares;
+        stretches = new Stretches(layout, log);
+    }
+
+    Buffers buffers() {
+        return log.get().buffers();
+    }
+
+    /** Caches a block that has just been sealed, and gives its item for {@link #append}. */
+    Span.Item takeIn(long slide, Block block) {
+        Span.Item item = new Span.Item(slide, bytesToLog(slide, block));
+        cache(slide, block);
+        return item;
+    }
+
+    void append(Span blocksOfSlides) {
+        // A replay finds most of its blocks already there, but a restored disk may have those of a longer history.
+        log.get().overrule(blocksOfSlides);
+    }
+
+    /** The log may have the same readings in an older format, which must not pass for another history. */
+    private byte[] bytesToLog(long slide, Block block) {
+        try {
+            byte[] held =
+                    log.get().heldThrough(slide - 1) < slide ? null : log.get().get(slide);
+            if (held != null
+                    && SortedBlocks.isOne(held)
+                    && block.hasSameReadings(new Block(layout, slide, held, buffers()))) {
+                return held;
+            }
+        } catch (MissingSlidesException _) {
+            // It was damaged, and is now a hole.
+        }
+        return block.bytes();
+    }
+
+    long nextBlock(long after, long closedThrough) {
+        long from = Math.max(after, origin);
+        if (from >= closedThrough) {
+            return Long.MAX_VALUE;
+        }
+        long next = log.get().nextItem(from);
+        long held = log.get().heldThrough(from);
+        if (held < Math.min(next, closedThrough)) {
+            throw new MissingSlidesException("the block of slide " + (held + 1) + " is missing");
+        }
+        return next <= closedThrough ? next : Long.MAX_VALUE;
+    }
+
+    Block read(long slide) {
+        Block block = blocks.getAndMoveToLast(slide);
+        if (block != null) {
+            return block;
+        }
+        byte[] bytes = slide <= origin ? null : log.get().get(slide);
+        if (bytes == null) {
+            return new SlideReadings(layout, slide, spares).seal(buffers());
+        }
+        block = new Block(layout, slide, bytes, buffers());
+        cache(slide, block);
+        onCached.run();
+        return block;
+    }
+
+    int sizeOf(long slide) {
+        byte[] head = headOf(slide);
+        return SortedBlocks.isOne(head)
+                ? SortedBlocks.rowsIn(head)
+                : BlockFormat.Directory.read(head).rows();
+    }
+
+    Tiles readTiles(long slide, int from, int to) {
+        BlockFormat.Directory directory = stretches.directoryOf(slide);
+        if (directory == null) {
+            byte[] head = blocks.containsKey(slide) || slide <= origin ? ByteArrays.EMPTY_ARRAY : headOf(slide);
+            if (head.length == 0 || SortedBlocks.isOne(head)) {
+                return read(slide).tiles(from, to);
+            }
+            if (head.length < BlockFormat.FIRST_READ_BYTES) {
+                return new Block(layout, slide, head, buffers()).tiles(from, to);
+            }
+            directory = BlockFormat.Directory.read(head);
+            if (directory.tilesStart() > head.length) {
+                directory = BlockFormat.Directory.read(log.get().getPart(slide, 0, directory.tilesStart()));
+            }
+        }
+        long before = stretches.heapBytes();
+        Tiles tiles = stretches.read(slide, directory, from, to);
+        if (stretches.heapBytes() > before) {
+            onCached.run();
+        }
+        return tiles;
+    }
+
+    private byte[] headOf(long slide) {
+        return log.get().getPart(slide, 0, BlockFormat.FIRST_READ_BYTES);
+    }
+
+    long cachedBytes() {
+        return blockBytes + stretches.heapBytes();
+    }
+
+    void whenCached(Runnable listener) {
+        onCached = listener;
+    }
+
+    void shrinkCachesTo(long mostBytes) {
+        if (cachedBytes() > mostBytes) {
+            stretches.clear();
+        }
+        while (blocks.size() > 1 && cachedBytes() > mostBytes) {
+            dropOldestBlock();
+        }
+    }
+
+    void dropCaches() {
+        blocks.clear();
+        blockBytes = 0;
+        stretches.clear();
+    }
+
+    private void cache(long slide, Block block) {
+        Block replaced = blocks.putAndMoveToLast(slide, block);
+        blockBytes += block.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
+        while (blocks.size() > CACHED_BLOCKS || (blocks.size() > 1 && blockBytes > CACHED_BYTES)) {
+            dropOldestBlock();
+        }
+    }
+
+    private void dropOldestBlock() {
+        blockBytes -= blocks.removeFirst().heapBytes();
+    }
+}
