@@ -29,7 +29,7 @@ final class IntDrills {
         int count = draw(random.nextInt(), drawWidth());
         long low = random.nextBoolean() ? Long.MIN_VALUE : values[0];
         return kernels.ints().markBetween(values, count, low, values[1], marks)
-                + Drills.digest(marks, Math.ceilDiv(count, Long.SIZE));
+                + Drills.digest(marks, Marks.wordsOf(count));
     }
 
     long compress(Kernels kernels) {

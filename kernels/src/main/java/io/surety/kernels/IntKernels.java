@@ -1,6 +1,7 @@
 package io.surety.kernels;
 
 import io.surety.protocol.bytes.BitLoops;
+import io.surety.protocol.bytes.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -38,7 +39,7 @@ public sealed class IntKernels permits VectorIntKernels {
 
     /** Marks those of the first {@code count} values that lie in [low, high], clears the last word's rest, and counts them. */
     public final int markBetween(int[] values, int count, long low, long high, long[] marks) {
-        int words = Math.ceilDiv(count, Long.SIZE);
+        int words = Marks.wordsOf(count);
         long from = Math.max(low, Integer.MIN_VALUE);
         long to = Math.min(high, Integer.MAX_VALUE);
         if (from > to || count == 0) {
@@ -86,6 +87,15 @@ public sealed class IntKernels permits VectorIntKernels {
             at += bits >>> 3;
             pending >>>= bits & ~7;
             bits &= 7;
+        }
+    }
+
+    /** The same at the end of a buffer, for a width of 0 too. */
+    public final void append(ByteWriter out, int[] values, int count, int base, int width) {
+        int length = BitLoops.packedBytes(count, width);
+        if (length > 0) {
+            pack(values, count, base, width, out.reserve(length + SPARE), out.size());
+            out.resize(out.size() + length);
         }
     }
 

@@ -159,16 +159,24 @@ public final class ReadingBatch {
     }
 
     public void addRows(ReadingBatch from) {
-        for (int row = 0; row < from.size; row++) {
-            addRow(from, row);
+        makeRoomFor(from.size);
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                System.arraycopy(from.strings[column], 0, strings[column], size, from.size);
+            }
+            if (hasLongs(column)) {
+                System.arraycopy(from.longs[column], 0, longs[column], size, from.size);
+            }
         }
+        if (schema.ofTable()) {
+            System.arraycopy(from.nulls, 0, nulls, size, from.size);
+        }
+        size += from.size;
     }
 
     /** Adds copies of the rows that {@code rows[first, first + count)} name, a column at a time. */
     public void addRows(ReadingBatch from, int[] rows, int first, int count) {
-        if (size + count > capacity) {
-            grow(Math.max(size + count, Math.multiplyExact(capacity, 2)));
-        }
+        makeRoomFor(count);
         for (int column = 0; column < isText.length; column++) {
             for (int index = 0; isText[column] && index < count; index++) {
                 strings[column][size + index] = from.strings[column][rows[first + index]];
@@ -446,6 +454,12 @@ public final class ReadingBatch {
             throw new MalformedBytesException("its format version is " + version + ", not " + FORMAT_VERSION);
         }
         return in.getCount(MAX_ROWS);
+    }
+
+    private void makeRoomFor(int moreRows) {
+        if (size + moreRows > capacity) {
+            grow(Math.max(size + moreRows, Math.multiplyExact(capacity, 2)));
+        }
     }
 
     private void grow(int newCapacity) {

@@ -133,7 +133,7 @@ final class ValueCounter {
         for (int bucket = Buckets.of(0); bucket < Buckets.of(limit); bucket++) {
             int lowest = (int) Buckets.lowest(bucket);
             int width = 1 << Buckets.widthBits(bucket);
-            marks = LongArrays.grow(marks, Math.ceilDiv(width, Long.SIZE), 0);
+            marks = LongArrays.grow(marks, Marks.wordsOf(width), 0);
             int size = Kernels.best().markAny(counters, lowest, width, (byte) -1, marks);
             boolean carried = carry < carries.size() && carries.getInt(carry) < lowest + width;
             // Nearly always, some value has occurred twice.

@@ -34,15 +34,7 @@ final class ParcelWriter {
     }
 
     void add(ReadingBatch rows) {
-        int first = held.size();
-        held.resize(first + rows.size());
-        for (int column = 0; column < held.schema().columns().size(); column++) {
-            if (held.strings(column).length > 0) {
-                System.arraycopy(rows.strings(column), 0, held.strings(column), first, rows.size());
-            } else {
-                System.arraycopy(rows.longs(column), 0, held.longs(column), first, rows.size());
-            }
-        }
+        held.addRows(rows);
         if (held.size() >= SORTED_ROWS) {
             writeHeld();
         }

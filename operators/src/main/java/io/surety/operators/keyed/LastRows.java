@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.kernels.Marks;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.stage.Row;
 import io.surety.query.plan.WindowAggregate;
@@ -37,7 +38,7 @@ final class LastRows {
     }
 
     void grow(int groupLimit) {
-        int words = Math.ceilDiv(groupLimit, Long.SIZE);
+        int words = Marks.wordsOf(groupLimit);
         if (words > present.length) {
             present = Arrays.copyOf(present, words);
             for (int i = 0; i < values.length; i++) {

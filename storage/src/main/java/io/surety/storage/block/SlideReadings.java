@@ -1,6 +1,7 @@
 package io.surety.storage.block;
 
 import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
@@ -55,7 +56,7 @@ public final class SlideReadings {
 
     /** A bit for each key id that has a reading here, even on disk. All ids are below the limit. */
     public long[] keyBits(int idLimit) {
-        long[] bits = new long[Math.ceilDiv(idLimit, Long.SIZE)];
+        long[] bits = new long[Marks.wordsOf(idLimit)];
         placed.markKeysIn(bits);
         listed.markKeysIn(bits);
         packed.markKeysIn(bits);

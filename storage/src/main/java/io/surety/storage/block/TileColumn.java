@@ -80,14 +80,6 @@ public final class TileColumn {
         }
     }
 
-    /** Like {@link #read}, but may leave out zeros. Returns how many values it kept. */
-    int readWithoutZeros(ByteReader in, long[] into, int count) {
-        int kind = in.getByte();
-        int others = kind == ZEROS ? readMarks(in, count) : count;
-        readPlain(in, kind == ZEROS ? in.getByte() : kind, into, others);
-        return others;
-    }
-
     void skip(ByteReader in, int count) {
         int kind = in.getByte();
         int others = kind == ZEROS ? readMarks(in, count) : count;
@@ -115,18 +107,7 @@ public final class TileColumn {
 
     private void writePlain(ByteWriter out, int[] values, int count) {
         out.putByte(width()).putSigned(extremes[0]);
-        int length = BitLoops.packedBytes(count, width());
-        if (length > 0) {
-            IntKernels.best()
-                    .pack(
-                            values,
-                            count,
-                            (int) extremes[0],
-                            width(),
-                            out.reserve(length + IntKernels.SPARE),
-                            out.size());
-            out.resize(out.size() + length);
-        }
+        IntKernels.best().append(out, values, count, (int) extremes[0], width());
     }
 
     private static void readPlain(ByteReader in, int width, long[] into, int count) {

@@ -114,10 +114,8 @@ final class Entries {
 
     /** Writes up to a page: the places in so many bits each, and then the values as a {@link TileColumn}. */
     void write(ByteWriter out, int from, int count, int placeBits, Workspace workspace) {
-        int length = Kernels.packedBytes(count, placeBits);
         System.arraycopy(places, from, workspace.page, 0, count);
-        IntKernels.best().pack(workspace.page, count, 0, placeBits, out.reserve(length + IntKernels.SPARE), out.size());
-        out.resize(out.size() + length);
+        IntKernels.best().append(out, workspace.page, count, 0, placeBits);
         if (highs == null) {
             System.arraycopy(lows, from, workspace.page, 0, count);
             workspace.codec.write(out, workspace.page, count);

@@ -1,6 +1,7 @@
 package io.surety.operators.keyed.ordered;
 
 import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ final class Selector {
 
     /** Where to put so many values before {@link #select}. */
     long[] input(int count) {
-        marks = LongArrays.grow(marks, Math.ceilDiv(count, Long.SIZE), 0);
+        marks = LongArrays.grow(marks, Marks.wordsOf(count), 0);
         return level(0, count);
     }
 
