@@ -37,7 +37,6 @@ public final class KeptHost extends SideHost {
     private final Group<Boolean> group;
     private final long[] paidUpAtMs = {Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE};
     private long scrubbedPage = Long.MIN_VALUE;
-    private boolean deleted;
 
     /** Called on the main loop. */
     public KeptHost(NodeServices services, SideGroup entry, boolean brandNew) {
@@ -59,7 +58,7 @@ public final class KeptHost extends SideHost {
                 read -> machine.newestMs() < read.throughMs()
                         ? Async.unavailable("the kept messages have a new leader")
                         : machine.read(read.afterMs(), read.throughMs()));
-        loop.schedule(UPKEEP_PERIOD_MS, this::upkeep);
+        repeatUntilDeleted(UPKEEP_PERIOD_MS, this::upkeep);
     }
 
     /** Deletes a copy that was moved away while this node was down. */
@@ -102,15 +101,11 @@ public final class KeptHost extends SideHost {
     }
 
     private void upkeep() {
-        if (deleted) {
-            return;
-        }
         long nowMs = links.clock().nowMs();
         if (group.leads() && nowMs != ClusterClock.UNKNOWN && machine.holdsAnyThrough(nowMs - KEPT_MS)) {
             Async.when(loop, group.propose(KeptMachine.discard(nowMs - KEPT_MS)), _ -> {}, _ -> {});
         }
         scrubbedPage = machine.scrubAfter(scrubbedPage);
-        loop.schedule(UPKEEP_PERIOD_MS, this::upkeep);
     }
 
     @Override
@@ -119,8 +114,7 @@ public final class KeptHost extends SideHost {
     }
 
     @Override
-    public void delete() {
-        deleted = true;
+    protected void release() {
         machine.delete();
     }
 }

@@ -22,6 +22,7 @@ public abstract class SideHost implements Hosted {
     protected final Loop loop;
     private final ControlView control;
     private SideGroup entry;
+    private boolean deleted;
 
     /** Called on the main loop. */
     protected SideHost(NodeServices services, SideGroup entry) {
@@ -38,6 +39,18 @@ public abstract class SideHost implements Hosted {
 
     /** What {@link #open} returned. */
     protected abstract Group<?> group();
+
+    /** Gives up what it holds, once it is deleted. */
+    protected abstract void release();
+
+    protected final void repeatUntilDeleted(long periodMs, Runnable upkeep) {
+        loop.schedule(periodMs, () -> {
+            if (!deleted) {
+                upkeep.run();
+                repeatUntilDeleted(periodMs, upkeep);
+            }
+        });
+    }
 
     protected final <R> Group<R> open(ReplicatedMachine<R> machine, boolean brandNew) {
         List<String> holders = placement().replicas();
@@ -90,6 +103,12 @@ public abstract class SideHost implements Hosted {
     @Override
     public final List<String> voters() {
         return group().status().members();
+    }
+
+    @Override
+    public final void delete() {
+        deleted = true;
+        release();
     }
 
     /** Called on the main loop, before {@link #delete}. */

@@ -22,7 +22,6 @@ public final class SessionsHost extends SideHost {
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
     private long chargedBytes;
-    private boolean deleted;
 
     /** Called on the main loop. */
     public SessionsHost(NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew) {
@@ -34,7 +33,7 @@ public final class SessionsHost extends SideHost {
             DiskWatch.requireRoom(group.status());
             return propose(requireClusterTimeMs(), steps);
         });
-        loop.schedule(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
+        repeatUntilDeleted(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
     }
 
     /** There is a group for each node at most, so a node hosts about as many as each has replicas. */
@@ -44,15 +43,11 @@ public final class SessionsHost extends SideHost {
     }
 
     private void upkeep() {
-        if (deleted) {
-            return;
-        }
         charge(machine.bytes());
         long nowMs = links.clock().nowMs();
         if (group.leads() && nowMs != ClusterClock.UNKNOWN && machine.bytes() > 0) {
             Async.when(loop, propose(nowMs, List.of()), _ -> {}, _ -> {});
         }
-        loop.schedule(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
     }
 
     private void charge(long bytes) {
@@ -66,8 +61,7 @@ public final class SessionsHost extends SideHost {
     }
 
     @Override
-    public void delete() {
-        deleted = true;
+    protected void release() {
         charge(0);
     }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoHandler;
+import io.surety.server.request.WallTicks;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,7 @@ public final class Ticks implements IoHandler {
     public int run(IoHandlerContext context) {
         long nowNs = System.nanoTime();
         if (nowNs - tickEndNs >= 0) {
-            // By the wall clock, so that all nodes' batches reach a leader together.
-            tickEndNs = nowNs + TimeUnit.MILLISECONDS.toNanos(TICK_MS - System.currentTimeMillis() % TICK_MS);
+            tickEndNs = nowNs + TimeUnit.MILLISECONDS.toNanos(WallTicks.untilNextMs(TICK_MS));
             wasBusy = readyInTick >= BUSY_SOCKETS;
             readyInTick = 0;
             mustLook = true;

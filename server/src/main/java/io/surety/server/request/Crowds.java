@@ -60,8 +60,7 @@ public final class Crowds {
             return false;
         }
         if (crowd.turns.isEmpty()) {
-            // By the wall clock, so that all nodes' batches reach a leader together.
-            long waitMs = TICK_MS - System.currentTimeMillis() % TICK_MS;
+            long waitMs = WallTicks.untilNextMs(TICK_MS);
             var _ = loop.schedule(() -> release(crowd), waitMs, TimeUnit.MILLISECONDS);
         }
         crowd.turns.add(turn);
