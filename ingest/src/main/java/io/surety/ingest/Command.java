@@ -2,7 +2,7 @@ package io.surety.ingest;
 
 import io.surety.ingest.format5.Sequel;
 import io.surety.ingest.hold.EarlySlide;
-import io.surety.ingest.hold.RollCall;
+import io.surety.ingest.hold.PackedLists;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -33,9 +33,9 @@ sealed interface Command {
             case ClosedEverywhere.TAG -> new ClosedEverywhere(in.getSigned());
             case Close.TAG -> new Close(in.getSigned());
             case CloseEarly.TAG ->
-                new CloseEarly(in.getSigned(), in.getBoolean(), RollCall.readLongs(in), RollCall.readLongs(in));
+                new CloseEarly(in.getSigned(), in.getBoolean(), PackedLists.read(in), PackedLists.read(in));
             case ImportEarly.TAG -> new ImportEarly(EarlySlide.read(in));
-            case Settle.TAG -> new Settle(RollCall.readLongs(in), in.getSigned());
+            case Settle.TAG -> new Settle(PackedLists.read(in), in.getSigned());
             case Remember.TAG -> new Remember(RefusedRows.read(in));
             case Forget.TAG -> new Forget(RefusedRows.read(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
@@ -97,8 +97,8 @@ sealed interface Command {
 
         @Override
         public void write(ByteWriter out) {
-            RollCall.writeLongs(out.putByte(TAG).putSigned(slide).putBoolean(first), fallen);
-            RollCall.writeLongs(out, back);
+            PackedLists.write(out.putByte(TAG).putSigned(slide).putBoolean(first), fallen);
+            PackedLists.write(out, back);
         }
     }
 
@@ -118,7 +118,7 @@ sealed interface Command {
 
         @Override
         public void write(ByteWriter out) {
-            RollCall.writeLongs(out.putByte(TAG), homes);
+            PackedLists.write(out.putByte(TAG), homes);
             out.putSigned(quietSinceMs);
         }
     }

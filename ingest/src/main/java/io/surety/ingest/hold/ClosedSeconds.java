@@ -66,12 +66,12 @@ public final class ClosedSeconds {
 
     void write(ByteWriter out) {
         out.putSigned(knownAfter);
-        columns.forEach(column -> RollCall.writeLongs(out, column));
+        columns.forEach(column -> PackedLists.write(out, column));
     }
 
     static ClosedSeconds read(ByteReader in) {
         ClosedSeconds read = new ClosedSeconds(in.getSigned());
-        read.columns.forEach(column -> column.addAll(RollCall.readLongs(in)));
+        read.columns.forEach(column -> column.addAll(PackedLists.read(in)));
         return read;
     }
 

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public record EarlySlide(long slide, LongList closedFor, List<byte[]> batches) {
     public void write(ByteWriter out) {
-        RollCall.writeLongs(out.putSigned(slide), closedFor);
+        PackedLists.write(out.putSigned(slide), closedFor);
         out.putVarint(batches.size());
         batches.forEach(out::putBytes);
     }
@@ -29,7 +29,7 @@ public record EarlySlide(long slide, LongList closedFor, List<byte[]> batches) {
     public static EarlySlide read(ByteReader in) {
         return new EarlySlide(
                 in.getSigned(),
-                RollCall.readLongs(in),
+                PackedLists.read(in),
                 Stream.generate(in::getBytes).limit(in.getCount(in.remaining())).toList());
     }
 

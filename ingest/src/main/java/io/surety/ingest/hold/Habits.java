@@ -92,7 +92,7 @@ public final class Habits {
     public void write(ByteWriter out) {
         rhythms.write(out);
         closed.write(out);
-        RollCall.writeLongs(out, lagsMs);
+        PackedLists.write(out, lagsMs);
         out.putLong(newestSlide).putLong(expiredFrom);
     }
 
@@ -100,7 +100,7 @@ public final class Habits {
         rhythms = Rhythms.read(in);
         closed = ClosedSeconds.read(in);
         lagsMs.clear();
-        lagsMs.addAll(RollCall.readLongs(in));
+        lagsMs.addAll(PackedLists.read(in));
         newestSlide = in.getLong();
         expiredFrom = in.getLong();
     }

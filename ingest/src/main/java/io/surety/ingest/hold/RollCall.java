@@ -2,7 +2,6 @@ package io.surety.ingest.hold;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.PackedLongs;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
@@ -16,29 +15,19 @@ public record RollCall(long slide, long since, LongList sought) {
     public record Answer(Roll roll, LongList nextSlides) {
         public void write(ByteWriter out) {
             roll.write(out);
-            writeLongs(out, nextSlides);
+            PackedLists.write(out, nextSlides);
         }
 
         public static Answer read(ByteReader in) {
-            return new Answer(Roll.read(in), readLongs(in));
+            return new Answer(Roll.read(in), PackedLists.read(in));
         }
     }
 
     public void write(ByteWriter out) {
-        writeLongs(out.putSigned(slide).putSigned(since), sought);
+        PackedLists.write(out.putSigned(slide).putSigned(since), sought);
     }
 
     public static RollCall read(ByteReader in) {
-        return new RollCall(in.getSigned(), in.getSigned(), readLongs(in));
-    }
-
-    public static void writeLongs(ByteWriter out, LongList values) {
-        PackedLongs.write(out.putVarint(values.size()), values.toLongArray(), 0, values.size());
-    }
-
-    public static LongList readLongs(ByteReader in) {
-        long[] values = new long[PackedLongs.readCount(in)];
-        PackedLongs.read(in, values, 0, values.length);
-        return LongList.of(values);
+        return new RollCall(in.getSigned(), in.getSigned(), PackedLists.read(in));
     }
 }

@@ -187,9 +187,9 @@ public final class SilentHold {
     }
 
     void write(ByteWriter out) {
-        RollCall.writeLongs(
+        PackedLists.write(
                 out.putSigned(after), LongArrayList.toList(known.longStream().sorted()));
-        RollCall.writeLongs(out.putSigned(through), new LongArrayList(returns));
+        PackedLists.write(out.putSigned(through), new LongArrayList(returns));
         out.putVarint(spellCount);
         spells.forEach((home, own) -> own.forEach(spell -> out.putSigned(home)
                 .putSigned(spell.first)
@@ -200,9 +200,9 @@ public final class SilentHold {
     }
 
     static SilentHold read(ByteReader in) {
-        SilentHold hold = new SilentHold(in.getSigned(), new LongOpenHashSet(RollCall.readLongs(in)));
+        SilentHold hold = new SilentHold(in.getSigned(), new LongOpenHashSet(PackedLists.read(in)));
         hold.through = in.getSigned();
-        hold.returns.addAll(RollCall.readLongs(in));
+        hold.returns.addAll(PackedLists.read(in));
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             Spell spell = hold.begin(in.getSigned(), in.getSigned());
             spell.last = in.getSigned();
