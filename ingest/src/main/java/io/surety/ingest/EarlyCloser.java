@@ -39,7 +39,8 @@ final class EarlyCloser {
         store = machine.store();
     }
 
-    /** Closes the next second early, once every batch that came in time for it has been applied.
+    /**
+     * Closes the next second early, once every batch that came in time for it has been applied.
      *
      * @param inDoubt whether nothing tells whose readings are missing, so that every home counts as silent until it reports
      */

@@ -34,8 +34,7 @@ final class Spiller {
     /** Held slides stay for long, so they are packed whatever the room. Before {@link Formats#ANY_SPILLS}, no others were. */
     void stowHeld(long through, Entry entry) {
         if (store.listedRows() < store.looseRows() / TILED_ROWS_TO_A_LISTED) {
-            // Tiles are small already. Packing costs more than saving did, so a late close would make the next one
-            // later.
+            // Tiles are small already. Packing costs more than saving did, so a late close would delay the next.
             return;
         }
         Room room = entry.room();

@@ -24,8 +24,7 @@ record Stages(boolean keepNulls, boolean extract, Set<String> newNames) {
         List<String> types = transforms.stream()
                 .flatMap(stage -> items(settings, stage + ".type"))
                 .toList();
-        // Connect ignores a connector's settings for a converter that it does not name, and Flatten has no such
-        // setting.
+        // Connect ignores a connector's settings for a converter that it does not name. Flatten has no such setting.
         boolean keepNulls = settings.containsKey("value.converter")
                 && types.stream().noneMatch(type -> type.contains("Flatten$Value"))
                 && Stream.concat(Stream.of("value.converter"), transforms.stream())

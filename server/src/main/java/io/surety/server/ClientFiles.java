@@ -58,8 +58,7 @@ final class ClientFiles {
     static ClientFiles ofThisProcess() {
         UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return new ClientFiles(system.getMaxFileDescriptorCount(), () -> {
-            // Since Linux 6.2 this size is the count. The JDK lists every file, which costs a fleet's node 2% of a
-            // core.
+            // Since Linux 6.2 this size is the count. The JDK lists every file: 2% of a core with a fleet.
             long count = new File("/proc/self/fd").length();
             return count > 0 ? count : system.getOpenFileDescriptorCount();
         });

@@ -239,8 +239,7 @@ final class ClusterContext implements PartitionContext {
                 .toList();
         bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);
         // A replica whose operators lag, or start from a checkpoint, holds blocks past the floor, whose key ids should
-        // still
-        // be good. Half a window behind, it does better to start afresh.
+        // still be good. Half a window behind, it does better to start afresh.
         long longestWindow =
                 keyed.stream().mapToLong(KeyedPlan::longestWindowSeconds).max().orElse(0);
         holdSlides = Math.min(Feed.MAX_HOLD_SLIDES, longestWindow / 2);

@@ -23,6 +23,6 @@ public interface Inputs {
     /** The local edge: the blocks of the partition that the operator runs at. */
     BlockSource blocks();
 
-    /** The last slide that this partition has closed.  */
+    /** The last slide that this partition has closed. */
     long closedThrough();
 }
