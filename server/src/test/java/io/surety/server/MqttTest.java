@@ -267,6 +267,21 @@ class MqttTest {
     }
 
     @Test
+    void aReadingAtQos0IsSavedThoughItsNodeWasPausedForLongerThanAhead() throws IOException, InterruptedException {
+        gateway.horizonMs = 10_000;
+        gateway.pausedMs = 60_000;
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> CompletableFuture.completedFuture(null);
+            return CompletableFuture.failedFuture(SuretyException.unavailable("held up"));
+        };
+        connect(MqttVersion.MQTT_5, "a")
+                .publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(1).getBytes(UTF_8));
+        awaitSaved(1, 10_000);
+
+        assertThat(gateway.saved).containsOnlyKeys(List.of(1000L, 1L));
+    }
+
+    @Test
     void aRowThatIsSentBackIsLeftToItsDeviceAndOthersInItsBatchAreAcknowledged() throws IOException {
         gateway.onceFuture.add(List.of(50_000L, 1L));
         MqttClient client = connect(MqttVersion.MQTT_5, "a");

@@ -196,8 +196,9 @@ final class Parcel {
                 return;
             }
             Chunk chunk = Objects.requireNonNull(open);
+            Arrival since = visit.mayBeSentAgain() ? visit.arrival() : Arrival.now(publisher.gateway);
             var _ = publisher
-                    .save(topics, stream, chunk, visit.arrival(), () -> requireNoRowWasAhead(chunk.readings()))
+                    .save(topics, stream, chunk, since, () -> requireNoRowWasAhead(chunk.readings()))
                     .whenCompleteAsync(
                             (verdicts, thrown) -> {
                                 if (thrown == null) {
@@ -212,7 +213,8 @@ final class Parcel {
         /** No other node can have called a stamped row `future`, since it would have given it another time. */
         private void requireNoRowWasAhead(ReadingBatch readings) {
             Arrival arrival = visit.arrival();
-            if (needTime.cardinality() < rowsInMessage
+            if (visit.mayBeSentAgain()
+                    && needTime.cardinality() < rowsInMessage
                     && (attemptAtLarge || arrival.heldUp())
                     && arrival.anyRowWasAhead(stream.id(), readings)) {
                 mustBeSentAgain = true;
@@ -366,8 +368,7 @@ final class Parcel {
         }
 
         private void failed(SuretyException failure) {
-            // A device never sends a message again that it wanted no acknowledgement of.
-            if (mustBeSentAgain || (failure instanceof SentBackException && visit.publication().packetId != 0)) {
+            if (mustBeSentAgain || (failure instanceof SentBackException && visit.mayBeSentAgain())) {
                 giveUp(failure);
             } else if (failure.code().retryable() || failure.code() == ErrorCode.NOT_FOUND) {
                 // Even with overload, the rows for another partition may have been saved.

@@ -16,9 +16,14 @@ record Visit(Device device, ClientSession session, Publication publication, Arri
         return device.channel.eventLoop();
     }
 
+    /** A message at QoS 0 comes only once, so no other node can have called its rows `future`, and none will save them. */
+    boolean mayBeSentAgain() {
+        return publication.packetId != 0;
+    }
+
     /** Whether the device may be sending the message to another node. */
     boolean abandoned() {
-        return publication.packetId != 0 && !device.isConnected();
+        return mayBeSentAgain() && !device.isConnected();
     }
 
     /** Returns false, and does nothing, if the message has waited too long. */
