@@ -25,6 +25,12 @@ final class Defaults {
         this.stages = stages;
     }
 
+    /** Whether its own JSON has a null in the key where the schema has a default. */
+    static boolean mayFillKeyOf(SinkRecord record) {
+        JsonNode key = parse(Originals.keyOf(record));
+        return needsDefault(key.path("schema"), key.path("payload"));
+    }
+
     /** For a field whose value equals its default. */
     boolean wasSent(JsonPointer field) {
         if (stages.keepNulls()) {

@@ -53,6 +53,13 @@ final class Originals {
                 .orElse(null);
     }
 
+    /** Null if it is not to be had. */
+    static byte @Nullable [] keyOf(SinkRecord record) {
+        return ACCESS.get(record.getClass())
+                .map(access -> (byte[]) originalOf(record, access).key())
+                .orElse(null);
+    }
+
     /**
      * A record whose dead letter gets the time at which it is written. A broker goes by a letter's timestamp: it would
      * delete an old record's at once, and turn down one that is far ahead.

@@ -23,6 +23,8 @@ final class Tombstone {
     static RecordText rowOf(SinkRecord record, StreamSchema table) {
         if (record.key() == null || record.timestamp() == null) {
             throw refusal("a tombstone needs a key and a timestamp");
+        } else if (Defaults.mayFillKeyOf(record)) {
+            throw refusal("a tombstone's key lacks a value, and its schema's default could name another row");
         }
         List<String> names =
                 table.keyColumns().stream().map(column -> nameOf(table, column)).toList();

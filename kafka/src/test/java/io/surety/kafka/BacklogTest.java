@@ -31,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -625,19 +626,27 @@ class BacklogTest {
                 new byte[] {0, 17})) {
             records.add(new SinkRecord("readings", 0, null, key, null, null, read++, 1500L, TimestampType.CREATE_TIME));
         }
+        for (String home : List.of("null", "17")) {
+            String key = """
+                    {"schema": {"type": "struct", "fields": [{"field": "home", "type": "int64", "optional": true, "default": 17}]},
+                     "payload": {"home": %s}}""".formatted(home);
+            records.add(new Converted(
+                    new Converted.Context(new ConsumerRecord<>("readings", 0, read, key.getBytes(UTF_8), null)),
+                    new SinkRecord("readings", 0, null, struct, null, null, read++, 1500L, TimestampType.CREATE_TIME)));
+        }
 
         backlog.add(new Delivery(
                 records, schema, new RecordText.Form(TextReader.Format.CSV, JSON.stages()), offsets, sender));
 
         ReadingBatch batch = batches.getLast();
-        assertThat(batch.size()).isEqualTo(5);
+        assertThat(batch.size()).isEqualTo(6);
         for (int row = 0; row < batch.size(); row++) {
             assertThat(List.of(batch.longs(0)[row], batch.longs(1)[row])).containsExactly(1500L, 17L);
             assertThat(batch.deletesKey(row)).isTrue();
         }
-        sends.getLast().complete(Verdicts.allSaved(5));
+        sends.getLast().complete(Verdicts.allSaved(6));
         assertThat(committed()).isZero();
-        assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L);
+        assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L, 9L);
     }
 
     @Test
