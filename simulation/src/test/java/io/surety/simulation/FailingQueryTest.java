@@ -11,7 +11,6 @@ import io.surety.protocol.HashRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -80,11 +79,13 @@ class FailingQueryTest {
         }
     }
 
-    @Test
-    void staysFailingWhenTheControllerIsLost() {
+    /** The first is shuffled, and the second is merged on the control nodes. */
+    @ParameterizedTest
+    @CsvSource({"COUNT(*)", "COUNT(DISTINCT home)"})
+    void staysFailingWhenTheControllerIsLost(String count) {
         homes.windowSeconds = 30;
         long first = startAndSendZero(
-                "SELECT plug, 1000 / MIN(load) AS s, COUNT(DISTINCT home) AS n FROM HOP GROUP BY window_end, plug");
+                "SELECT plug, 1000 / MIN(load) AS s, " + count + " AS n FROM HOP GROUP BY window_end, plug");
         homes.run(7);
         int controller = homes.cluster.indexOf(homes.cluster.status(0).controller());
         homes.cluster.machine(controller).kill();

@@ -95,18 +95,16 @@ class SmallHeapTest {
         createMeters("ahead: 30s");
         addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
         addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
-        // Its slices are timed, and the simulated clock stands still in one. So any retry catches up before it is
-        // stopped.
-        boolean waitedAlone = false;
         for (int second = 0; second < seconds + 17; second++) {
             // 28 seconds are open, which is more of the budget than ingest is sure of from the start.
             advanceTo(Math.max(0, second - 26));
             assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);
             live.simulation.runFor(250);
-            waitedAlone |= isShortOfHeap("median") && lagOf("median") > 5 && lagOf("total") <= 1;
+            assertThat(lagOf("total")).isLessThanOrEqualTo(1);
         }
+        assertOnlyItWaits("median");
+        // Its slices are timed, and the simulated clock stands still in one. So a retry ends its lag.
         live.run(20);
-        assertThat(waitedAlone).isTrue();
         assertThat(isShortOfHeap("median")).isTrue();
         assertOthersCarryOn();
         assertThat(results("total", 69, 69).getFirst().at("/rows/0/0").asLong()).isEqualTo(897_000);
