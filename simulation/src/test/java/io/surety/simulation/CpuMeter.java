@@ -11,9 +11,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Times the tasks of each node's loops but the workers in real CPU, which the simulation gives no cost. */
+/** Times the tasks of each node's loops in real CPU, which the simulation gives no cost, and counts them. */
 final class CpuMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SHOWN = 4;
@@ -22,6 +23,7 @@ final class CpuMeter {
 
     private final Map<String, long[]> nanosByLoop = new HashMap<>();
     private final Map<String, Longest> longest = new HashMap<>();
+    private final Map<String, Long> stepsByKind = new TreeMap<>();
 
     /** The same platform, with those loops timed. */
     Platform watch(String node, Platform platform) {
@@ -30,6 +32,7 @@ final class CpuMeter {
                 "logLoop", timed(node + " log", platform.logLoop()),
                 "controlLoop", timed(node + " control", platform.controlLoop()),
                 "controllerLoop", timed(node + " controller", platform.controllerLoop()));
+        Map<Loop, Loop> workers = new HashMap<>();
         Network network = new Network() {
             @Override
             public void send(String address, Lane lane, byte[] message) {
@@ -46,6 +49,9 @@ final class CpuMeter {
                 new Class<?>[] {Platform.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "network" -> network;
+                    case "workerLoop" ->
+                        workers.computeIfAbsent(
+                                platform.workerLoop((int) args[0]), loop -> timed(node + " worker", loop));
                     case String name when loopsByMethod.containsKey(name) -> loopsByMethod.get(name);
                     default -> method.invoke(platform, args);
                 });
@@ -54,6 +60,7 @@ final class CpuMeter {
     void reset() {
         nanosByLoop.clear();
         longest.clear();
+        stepsByKind.clear();
     }
 
     void print(int slides) {
@@ -73,6 +80,8 @@ final class CpuMeter {
                 .sorted(Comparator.comparingLong(task -> -task.nanos))
                 .limit(SHOWN)
                 .forEach(task -> System.out.printf(" %s %.1f", task.loop, task.nanos / 1e6));
+        System.out.printf("%nsteps at all nodes:");
+        stepsByKind.forEach((kind, steps) -> System.out.printf(" %s %d", kind, steps / slides));
         System.out.println();
     }
 
@@ -100,6 +109,7 @@ final class CpuMeter {
         task.run();
         long nanos = THREADS.getCurrentThreadCpuTime() - before;
         nanosByLoop.computeIfAbsent(loop, _ -> new long[1])[0] += nanos;
+        stepsByKind.merge(loop.substring(loop.indexOf(' ') + 1), 1L, Long::sum);
         longest.merge(loop, new Longest(nanos, loop), (one, other) -> one.nanos > other.nanos ? one : other);
     }
 }

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.Redundancy;
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
 import io.surety.cluster.Node;
@@ -35,9 +36,12 @@ import org.slf4j.LoggerFactory;
  * path of Voltline's manifest, then one or more cluster sizes. With -Dscale.pauses=N it goes on to pause N nodes for 2 s,
  * one after another, and then to kill a zone of three, and prints the results' delays. With -Dscale.opening=MS
  * an idle link takes up to so long to open, and with -Dscale.scrapes=true every node is asked for its status each 5 s.
+ * -Dscale.partitions, -Dscale.survive and -Dscale.plugs replace the usual numbers.
  */
 public final class ScaleBenchmark {
-    private static final int PLUGS = 20_000;
+    private static final int PLUGS = Integer.getInteger("scale.plugs", 20_000);
+    private static final int PARTITIONS = Integer.getInteger("scale.partitions", 0);
+    private static final int SURVIVE = Integer.getInteger("scale.survive", 0);
     private static final int WARM_UP_SLIDES = 9;
     private static final int SLIDES = 6;
     private static final int PAUSES = Integer.getInteger("scale.pauses", 0);
@@ -78,8 +82,11 @@ public final class ScaleBenchmark {
 
     public static void main(String[] args) throws IOException {
         ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.ERROR);
-        Manifest manifest =
-                ManifestCompiler.compile(Files.readString(Path.of(args[0])), new Manifest(List.of(), List.of()));
+        String text = Files.readString(Path.of(args[0]));
+        if (PARTITIONS > 0) {
+            text = text.replace("clock: wall", "clock: wall\n    partitions: " + PARTITIONS);
+        }
+        Manifest manifest = ManifestCompiler.compile(text, new Manifest(List.of(), List.of()));
         for (int arg = 1; arg < args.length; arg++) {
             new ScaleBenchmark(Integer.parseInt(args[arg])).run(manifest);
         }
@@ -94,7 +101,14 @@ public final class ScaleBenchmark {
     private void run(Manifest manifest) {
         Gateway contact = gateways.getLast();
         simulation.network().openLinksSlowly(OPENING_MS);
-        simulation.await(contact.form(addresses, false));
+        simulation.await(contact.form(
+                addresses,
+                false,
+                switch (SURVIVE) {
+                    case 0 -> Redundancy.usualFor(addresses.size());
+                    case 1 -> Redundancy.ONE;
+                    default -> Redundancy.TWO;
+                }));
         simulation.runFor(2_000 + 3L * addresses.size() + 15L * OPENING_MS);
         System.out.printf("%n%d nodes, forming (totals)%n", addresses.size());
         print(1);
@@ -112,7 +126,7 @@ public final class ScaleBenchmark {
                 "outliers_1h",
                 new ResultQuery(
                         simulation.nowMs() / 1000,
-                        Long.MAX_VALUE,
+                        null,
                         ResultQuery.Rows.CHANGES,
                         Long.MAX_VALUE,
                         1,

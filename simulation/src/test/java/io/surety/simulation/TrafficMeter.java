@@ -75,7 +75,9 @@ final class TrafficMeter {
 
     /** Each line has its own busiest and median node, so the lines do not add up. */
     void print(int slides) {
-        System.out.printf("%-24s %8s %9s %9s %9s %9s%n", "a slide", "busiest", "messages", "median", "KB", "median");
+        System.out.printf(
+                "%-24s %8s %9s %9s %9s %9s %11s%n",
+                "a slide", "busiest", "messages", "median", "KB", "median", "sent by all");
         byCause.forEach((cause, tally) -> print(cause, tally, slides));
         print("all", all, slides);
     }
@@ -88,13 +90,14 @@ final class TrafficMeter {
         long[] messages = Arrays.stream(tally.messages).sorted().toArray();
         long[] bytes = Arrays.stream(tally.bytes).sorted().toArray();
         System.out.printf(
-                "%-24s %8s %9.0f %9.0f %9.1f %9.1f%n",
+                "%-24s %8s %9.0f %9.0f %9.1f %9.1f %11d%n",
                 cause,
                 "n" + (busiest + 1),
                 (double) messages[messages.length - 1] / slides,
                 (double) messages[messages.length / 2] / slides,
                 bytes[bytes.length - 1] / 1e3 / slides,
-                bytes[bytes.length / 2] / 1e3 / slides);
+                bytes[bytes.length / 2] / 1e3 / slides,
+                Arrays.stream(messages).sum() / 2 / slides);
     }
 
     private void count(int from, int to, byte[] message) {
