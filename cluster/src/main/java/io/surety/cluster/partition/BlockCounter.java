@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a partition's blocks into value counts for the range owners. Each block is counted once for all of them. */
 final class BlockCounter {
-    private static final int MAX_READINGS_PER_REPLY = 1 << 19;
+    /** A backlog shrinks only if a round trip to the slowest partition brings more slides than it takes seconds. */
+    private static final int MAX_READINGS_PER_REPLY = 1 << 21;
+
+    private static final int MAX_READINGS_PER_ESTIMATE = 1 << 19;
     private static final int MAX_SLIDES_PER_REPLY = 1_024;
     private static final int RECOUNT_AT_ONE_IN = 64;
     private static final int CACHE_BYTES = 2 << 20;
@@ -101,7 +104,7 @@ final class BlockCounter {
             CountsEntry counts, ValueRange range, long after, List<Long> knownVersions) {
         List<PartitionCalls.Piece> pieces = new ArrayList<>();
         int readings = 0;
-        for (int index = 0; index < knownVersions.size() && readings < MAX_READINGS_PER_REPLY; index++) {
+        for (int index = 0; index < knownVersions.size() && readings < MAX_READINGS_PER_ESTIMATE; index++) {
             long slide = after + 1 + index;
             long known = knownVersions.get(index);
             boolean open = slide > partition.closedThrough();

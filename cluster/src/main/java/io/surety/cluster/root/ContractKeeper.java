@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * which may be more than an overloaded cluster can afford.
  */
 final class ContractKeeper {
-    /** Input that moved this recently is catching up, and will soon give the exact answer. */
-    private static final long CATCHING_UP_MS = 100;
-
     private static final long USUAL_WORK_MS = 1_000;
     private static final long RETRY_MS = 100;
     private static final long COUNT_RETRY_MS = 10;
@@ -122,7 +119,7 @@ final class ContractKeeper {
         }
         estimates.pursue(
                 windowEnd,
-                open || headStartMs > 0 ? Long.MIN_VALUE : windows.slowest().progressedAtMs() + CATCHING_UP_MS,
+                open || headStartMs > 0 ? Long.MIN_VALUE : stalledAtMs(stream, contract, windowEnd),
                 alarm.nowMs() > deadlines.withholdAtMs() ? OVERDUE_RETRY_MS : RETRY_MS,
                 () -> windows.estimate(loop, stream, windowEnd));
         return null;
@@ -152,7 +149,8 @@ final class ContractKeeper {
 
     /** The rows that the contract allows a result to go without now, or null. */
     @Nullable
-    Tally partialCoverage(StreamEntry stream, TaskEntry task, long windowEnd, BooleanSupplier uncounted) {
+    Tally partialCoverage(
+            StreamEntry stream, TaskEntry task, long windowEnd, long globalsThrough, BooleanSupplier uncounted) {
         Contract contract = task.contractAt(windowEnd).contract();
         Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract);
         if (!alarm.hasCome(deadlines.withholdAtMs())) {
@@ -167,9 +165,12 @@ final class ContractKeeper {
         if (best != null && best.coverage().share() >= fallback.minCoverage()) {
             return best;
         }
+        // While the globals themselves are behind, no result gets on time by going without rows.
+        long globalsStalledAtMs =
+                task.plan().globals().isEmpty() ? Long.MIN_VALUE : stalledAtMs(stream, contract, globalsThrough + 1);
         coverages.pursue(
                 windowEnd,
-                rows.laggardsProgressedAtMs(windowEnd) + CATCHING_UP_MS,
+                Math.max(globalsStalledAtMs, rows.laggardsProgressedAtMs(windowEnd) + Deadlines.CATCHING_UP_MS),
                 OVERDUE_RETRY_MS,
                 () -> rows.tallyAt(windowEnd, uncounted.getAsBoolean()));
         return null;
@@ -247,6 +248,15 @@ final class ContractKeeper {
                             .encode()));
         }
         return new Span(after, through, headers);
+    }
+
+    /** From when the exact globals count as stalled before a slide. One that is held is no part of a backlog. */
+    private long stalledAtMs(StreamEntry stream, Contract contract, long windowEnd) {
+        long movedAtMs = windows.slowest().progressedAtMs();
+        return heldSlides.holds(stream.id(), windowEnd)
+                ? movedAtMs + Deadlines.CATCHING_UP_MS
+                : Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract)
+                        .stalledAtMs(movedAtMs);
     }
 
     /** While too many partitions hold a slide for its rows to come, an estimate would cost quality and gain no time. */

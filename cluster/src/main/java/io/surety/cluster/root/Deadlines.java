@@ -11,6 +11,11 @@ import io.surety.query.manifest.Contract;
  * @param withholdAtMs from when rows may be withheld
  */
 record Deadlines(long closeAtMs, long estimateAtMs, long degradeAtMs, long withholdAtMs) {
+    /** Input that moved this recently is catching up, and will soon give the exact answer. */
+    static final long CATCHING_UP_MS = 100;
+
+    private static final long LONGEST_CATCHING_UP_MS = 5_000;
+
     /** The margins stop growing at this much slack. Together they leave room for a failover before degrading. */
     private static final long FULL_SLACK_MS = 1_000;
 
@@ -21,5 +26,15 @@ record Deadlines(long closeAtMs, long estimateAtMs, long degradeAtMs, long withh
         long degradeAtMs = dueMs - slackMs * (beforeClose ? 15 : 35) / 100;
         long estimateAtMs = beforeClose ? dueMs - slackMs * 70 / 100 : degradeAtMs;
         return new Deadlines(windowEnd * 1000 + latenessMs, estimateAtMs, degradeAtMs, dueMs - slackMs / 10);
+    }
+
+    /**
+     * From when exact input that last moved at some time counts as stalled. If this result was closed and overdue by then, a
+     * backlog is being worked off, and the longer that is, the longer a step may take. Estimates and withheld rows cost more than
+     * the exact answer, so they would keep a busy cluster from ever catching up. See journal/the-national-fleet.md.
+     */
+    long stalledAtMs(long movedAtMs) {
+        long backlogMs = movedAtMs - Math.max(closeAtMs, withholdAtMs);
+        return movedAtMs + Math.clamp(backlogMs, CATCHING_UP_MS, LONGEST_CATCHING_UP_MS);
     }
 }

@@ -173,7 +173,8 @@ final class TaskRoot {
             if (stream.hasCeilingAt(oldestResult) && oldestResult <= globalsThrough()) {
                 decideAlone(
                         oldestResult,
-                        keeper.partialCoverage(stream, task, oldestResult, () -> isUncounted(task, oldestResult)));
+                        keeper.partialCoverage(
+                                stream, task, oldestResult, globalsThrough(), () -> isUncounted(task, oldestResult)));
             }
             return;
         }
