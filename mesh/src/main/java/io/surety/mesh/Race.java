@@ -34,7 +34,14 @@ final class Race<A> {
         return result;
     }
 
-    void askNext() {
+    /** Asks so many at once. */
+    void start(int first) {
+        do {
+            askNext();
+        } while (asked < Math.min(first, replicas.size()) && !result.isDone());
+    }
+
+    private void askNext() {
         cancelTimer();
         if (replicas.isEmpty()) {
             result.completeExceptionally(SuretyException.unavailable("no replica is known"));

@@ -109,9 +109,15 @@ public final class Rpc {
     /** Like {@link #askAny}, in the order given. */
     public <Q, A> CompletableFuture<Answer<A>> askInTurn(
             List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        return askInTurn(replicas, 1, patienceMs, method, request);
+    }
+
+    /** The same, but that the first so many are asked at once. */
+    public <Q, A> CompletableFuture<Answer<A>> askInTurn(
+            List<String> replicas, int first, long patienceMs, Method<Q, A> method, Q request) {
         boolean detour = mayBeCutFromMost(replicas);
         long waitMs = detour ? 0 : patienceMs;
-        boolean hedged = waitMs == 0 && replicas.size() > 1;
+        boolean hedged = (waitMs == 0 || first > 1) && replicas.size() > 1;
         Race<A> race = new Race<>(
                 loop,
                 coldLast(replicas),
@@ -119,7 +125,7 @@ public final class Rpc {
                 node -> detour ? callAnyWay(node, method, request, hedged) : call(node, method, request, hedged));
         loop.execute(() -> {
             replicas.forEach(peers::mayCall);
-            race.askNext();
+            race.start(first);
         });
         return race.result();
     }

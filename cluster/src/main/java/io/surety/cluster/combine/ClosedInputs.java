@@ -132,8 +132,11 @@ public final class ClosedInputs {
         long patienceMs =
                 services.control().patienceMs(scope.streamId(), after + 1, (branch.height() + 1) * DUE_MS_PER_LEVEL);
         if (!branch.isLeaf()) {
-            return rpc.askAny(
-                    hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));
+            return rpc.askInTurn(
+                    scope.combinersOf(branch, services),
+                    patienceMs,
+                    CombinerCalls.COUNTS,
+                    new CombinerCalls.About<>(branch.keys(), request));
         }
         // The first replica leads, and so closes a slide before the others.
         List<String> nearest = services.control().nearest(scope.hostOf(branch));

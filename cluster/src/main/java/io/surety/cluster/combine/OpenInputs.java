@@ -180,7 +180,6 @@ public final class OpenInputs {
     /** Should a branch's combiners all be lost, this node stands in for them. */
     private CompletableFuture<List<Piece>> send(Branch branch, PartitionCalls.OpenRequest request) {
         Rpc rpc = services.links().rpc();
-        List<String> hosts = services.control().replicas(scope.hostOf(branch));
         if (branch.isLeaf()) {
             return rpc.askInTurn(
                             services.control().nearest(scope.hostOf(branch)),
@@ -190,6 +189,8 @@ public final class OpenInputs {
                     .thenApply(Answer::value);
         }
         var about = new CombinerCalls.About<>(branch.keys(), request);
-        return rpc.askAnyOrSelf(hosts, REPLICA_PATIENCE_MS, CombinerCalls.OPEN_COUNTS, about);
+        List<String> hosts = scope.combinersOf(branch, services);
+        var asked = rpc.askInTurn(hosts, REPLICA_PATIENCE_MS, CombinerCalls.OPEN_COUNTS, about);
+        return rpc.orSelf(asked, hosts, CombinerCalls.OPEN_COUNTS, about);
     }
 }

@@ -4,6 +4,7 @@ import io.surety.cluster.tree.CombiningTree;
 import io.surety.cluster.tree.DecisionRelay;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.control.ControlView;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
@@ -11,12 +12,16 @@ import io.surety.mesh.Answer;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;
 import io.surety.storage.Span;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 
 /** This node's part in the combining tree, but for counts, which {@link Combiners} merge on the workers. */
 public final class FanIn {
+    /** How long after a slide's close its rows have normally been made. */
+    private static final long ROWS_DUE_MS = 200;
+
     private final Links links;
     private final ControlView control;
     private final CombiningTree tree;
@@ -83,11 +88,24 @@ public final class FanIn {
         return rows;
     }
 
+    /**
+     * The replicas that compute are asked at once, but where there are combiners, which multiply the calls, only two. The rest
+     * are asked once those have failed or are overdue.
+     */
     private CompletableFuture<PartitionCalls.RowsReached> rowsReached(
             PartitionPoll.Topic topic, PartitionPoll.Ask ask) {
         PartitionCalls.RowsRequest request = requestOf(topic, ask);
+        ClusterMap map = control.map();
+        FeedId blocks = request.blocks();
+        boolean combined = map.stream(blocks.owner())
+                .filter(stream -> stream.partitions().size() > tree.fanIn())
+                .isPresent();
+        List<String> replicas = combined ? map.replicasOf(blocks) : control.nearest(blocks);
+        int first = combined ? 2 : map.computingOf(blocks).size();
+        long patienceMs =
+                first < replicas.size() ? control.patienceMs(blocks.owner(), ask.after() + 1, ROWS_DUE_MS) : 0;
         return links.rpc()
-                .askInTurn(control.nearest(request.blocks()), topic.patienceMs(), PartitionCalls.ROWS_REACHED, request)
+                .askInTurn(replicas, first, patienceMs, PartitionCalls.ROWS_REACHED, request)
                 .thenApply(Answer::value);
     }
 

@@ -12,6 +12,9 @@ import java.util.List;
  * name what they cover, so nobody need agree on the tree.
  */
 public record CombiningTree(int fanIn) {
+    /** So many of a branch's combiners are kept at work, which lets one be paused. Each asks all of its partitions. */
+    public static final int COMBINERS_AT_WORK = 2;
+
     public CombiningTree {
         if (fanIn < 2) {
             throw new IllegalArgumentException("a tree needs a fan-in of at least 2, not " + fanIn);

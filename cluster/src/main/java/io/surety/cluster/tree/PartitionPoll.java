@@ -27,9 +27,6 @@ public final class PartitionPoll<T> {
 
     private static final int FULL_REPLY_BYTES = 2 << 20;
 
-    /** When all replicas are to be asked at once, so are this many combiners, which lets one be paused. */
-    private static final int COMBINERS_AT_ONCE = 2;
-
     /** Whose rows are asked about, up to which slide, and how long a replica may be silent before the next is asked. */
     public record Topic(long taskId, long limit, long patienceMs) {}
 
@@ -96,7 +93,7 @@ public final class PartitionPoll<T> {
     private CompletableFuture<List<Part<T>>> askCombiner(Topic topic, Branch branch, List<Ask> asks) {
         Request request = new Request(topic, asks);
         List<String> hosts = control.replicas(FeedId.rows(topic.taskId, branch.middle()));
-        int first = topic.patienceMs == 0 ? Math.min(COMBINERS_AT_ONCE, hosts.size()) : hosts.size();
+        int first = topic.patienceMs == 0 ? Math.min(CombiningTree.COMBINERS_AT_WORK, hosts.size()) : hosts.size();
         var asked = Async.recover(
                 loop,
                 links.rpc().askAny(hosts.subList(0, first), topic.patienceMs, method, request),
