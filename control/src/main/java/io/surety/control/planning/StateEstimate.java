@@ -83,12 +83,18 @@ public final class StateEstimate {
                         && GlobalWindow.of(aggregate).equals(window));
         double readings = rate * window.seconds();
         lines.add("  " + length(window.seconds()) + " of counts: "
-                + size(COUNTS_BYTES_PER_SLIDE * window.seconds() + (valued ? readings * COUNTS_BYTES_PER_READING : 0))
+                + size(COUNTS_BYTES_PER_SLIDE * window.seconds()
+                        + (valued ? window.seconds() * countsBytesASecond() : 0))
                 + " of disk" + (ranked ? ", " + size(TREE_BYTES) + " of heap" : ""));
         if (valued) {
             addIfNoRepeats(size(readings * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk"
                     + (ranked ? ", " + size(readings * TREE_BYTES_PER_DISTINCT_VALUE) + " of heap" : ""));
         }
+    }
+
+    /** Values repeat more in a larger fleet. This fits 400,000 to 40 million plugs: see journal/the-national-fleet.md. */
+    private double countsBytesASecond() {
+        return rate * COUNTS_BYTES_PER_READING * Math.min(1, Math.pow(400_000 / rate, 0.58));
     }
 
     private void addKeyed(KeyedPlan keyed) {

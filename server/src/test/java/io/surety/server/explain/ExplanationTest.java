@@ -96,7 +96,7 @@ class ExplanationTest {
     void estimatesStateAtTheStreamsRate() throws IOException {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
                 .anyMatch(line -> line.startsWith("for each of 5 replicas (only 3 compute"))
-                .anyMatch(line -> line.contains("of counts: 11 GB of disk"))
+                .anyMatch(line -> line.contains("of counts: 9 GB of disk"))
                 .anyMatch(line -> line.contains("1h of readings: 3.5 GB of disk"));
     }
 }
