@@ -87,10 +87,7 @@ public final class Staging {
                 .filter(folder -> !folder.equals(folderOf(clusterId)))
                 .forEach(disk::delete);
         return CompletableFuture.completedFuture(new RestoreSteps.Offer(
-                self,
-                new NodeSize(platform.heapBytes(), platform.cpu().cores()),
-                disk.freeBytes(),
-                platform.clock().wallMs()));
+                self, NodeSize.of(platform), disk.freeBytes(), platform.clock().wallMs()));
     }
 
     private CompletableFuture<Void> write(RestoreSteps.Chunk chunk) {

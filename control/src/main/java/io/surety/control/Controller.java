@@ -264,10 +264,7 @@ final class Controller {
         }
         Draft draft = draftAt(nowMs);
         Map<String, NodeSize> sizes = new HashMap<>(survey == null ? Map.of() : survey.sizes());
-        sizes.put(
-                links.self(),
-                new NodeSize(
-                        links.platform().heapBytes(), links.platform().cpu().cores()));
+        sizes.put(links.self(), NodeSize.of(links.platform()));
         draft.setSizes(sizes);
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)

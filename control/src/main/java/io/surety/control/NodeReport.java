@@ -1,5 +1,6 @@
 package io.surety.control;
 
+import io.surety.control.catalog.NodeSize;
 import io.surety.control.history.NodeRun;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Holding;
@@ -10,6 +11,7 @@ import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +28,18 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         NodeRun run,
         boolean warm,
-        long heapBytes,
+        NodeSize size,
         long diskFreeBytes,
         SortedMap<Long, String> stopped,
         NodeLoad load,
         @Nullable List<Holding> holdings) {
     static final long PATIENCE_MS = 3_000;
 
+    private static final Codec<NodeSize> SIZE = new Codec<>(
+            (out, size) -> out.putVarint(size.heapBytes())
+                    .putVarint((long) size.cores())
+                    .putBytes(size.affinity().toByteArray()),
+            in -> new NodeSize(in.getVarint(), in.getCount(Integer.MAX_VALUE), BitSet.valueOf(in.getBytes())));
     private static final Codec<SortedMap<Long, String>> STOPPED = Codec.LONG.mapTo(Codec.STRING);
     private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
                     (out, holding) -> holding.feed()
@@ -51,11 +58,8 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
-                        STOPPED.write(
-                                out.putBoolean(report.warm)
-                                        .putVarint(report.heapBytes)
-                                        .putVarint(report.diskFreeBytes),
-                                report.stopped);
+                        SIZE.write(out.putBoolean(report.warm), report.size);
+                        STOPPED.write(out.putVarint(report.diskFreeBytes), report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -64,7 +68,7 @@ public record NodeReport(
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
                             in.getBoolean(),
-                            in.getVarint(),
+                            SIZE.read(in),
                             in.getVarint(),
                             STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
@@ -87,12 +91,12 @@ public record NodeReport(
                 measured -> Async.map(
                         loop,
                         Async.then(loop, resumptionIsNoted.get(), _ -> secureFeeds.get()),
-                        held -> new NodeReport(run, warm, platform.heapBytes(), freeBytes, stopped, measured, held)));
+                        held -> new NodeReport(run, warm, NodeSize.of(platform), freeBytes, stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(
                 loop,
                 load,
                 measured -> Async.orElse(
-                        inTime, new NodeReport(run, warm, platform.heapBytes(), freeBytes, stopped, measured, null)));
+                        inTime, new NodeReport(run, warm, NodeSize.of(platform), freeBytes, stopped, measured, null)));
     }
 }

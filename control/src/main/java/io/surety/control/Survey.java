@@ -71,7 +71,7 @@ final class Survey {
         runs.put(node, report.run());
         freeBytes.put(node, report.diskFreeBytes());
         stopped.putAll(report.stopped());
-        sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
+        sizes.put(node, report.size());
         busy.put(node, report.load().busy());
         lowerShares.put(node, report.load().lowerShares());
         if (report.warm()) {

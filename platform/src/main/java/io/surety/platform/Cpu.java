@@ -1,8 +1,15 @@
 package io.surety.platform;
 
+import java.util.BitSet;
+
 /** How much computing this node does, and could do. Safe on any loop. */
 public interface Cpu {
     int cores();
+
+    /** Which of its machine's cores it may run on; none if that is not known. */
+    default BitSet affinity() {
+        return new BitSet();
+    }
 
     /** The CPU time that the whole process has used. */
     long processNanos();

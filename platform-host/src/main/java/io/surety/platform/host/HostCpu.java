@@ -3,23 +3,49 @@ package io.surety.platform.host;
 import com.sun.management.OperatingSystemMXBean;
 import io.surety.platform.Cpu;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The JVM's own accounts of CPU time, and the kernel's. */
 final class HostCpu implements Cpu {
     private static final Path KERNEL_TIMES = Path.of("/proc/stat");
+    private static final Path STATUS = Path.of("/proc/self/status");
+    private static final String ALLOWED = "Cpus_allowed:";
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final JvmThreads jvmThreads = new JvmThreads();
+    private final BitSet affinity = readAffinity();
     private long allTicks;
     private long idleTicks;
 
     @Override
     public int cores() {
         return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public BitSet affinity() {
+        return (BitSet) affinity.clone();
+    }
+
+    private static BitSet readAffinity() {
+        BitSet cores = new BitSet();
+        if (Files.isReadable(STATUS)) {
+            for (String line : Io.get("read", STATUS, () -> Files.readAllLines(STATUS, StandardCharsets.ISO_8859_1))) {
+                if (line.startsWith(ALLOWED)) {
+                    BigInteger mask = new BigInteger(
+                            line.substring(ALLOWED.length()).strip().replace(",", ""), 16);
+                    IntStream.range(0, mask.bitLength()).filter(mask::testBit).forEach(cores::set);
+                }
+            }
+        }
+        return cores;
     }
 
     @Override
