@@ -39,9 +39,6 @@ public interface Platform {
 
     Network network();
 
-    /** Stops the node at once, as a crash would. Damaged state must never carry on. */
-    void halt(Throwable cause);
-
     /** Makes known an unexpected exception that the node outlives, because the state that it touched is dropped. */
     void reportDefect(String what, RuntimeException cause);
 }

@@ -167,11 +167,6 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
-    public void halt(Throwable cause) {
-        halt.accept(cause);
-    }
-
-    @Override
     public void reportDefect(String what, RuntimeException cause) {
         LOG.error("Carrying on after an {}", what, cause);
     }

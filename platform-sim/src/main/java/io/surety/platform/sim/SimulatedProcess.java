@@ -97,8 +97,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
         }
     }
 
-    @Override
-    public void halt(Throwable cause) {
+    private void halt(Throwable cause) {
         if (alive) {
             haltCause = cause;
             kill();
