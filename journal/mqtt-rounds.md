@@ -51,6 +51,22 @@ On real nodes, TLS through the pipeline took 36 µs on the loop against 20 witho
 | `io_uring` | It gained nothing in the throwaway: the calls are not the cost. |
 | One object for a connection | Its remaining misses are about 2 µs. |
 
+## The whole fleet
+
+`surety bench steady --protocol mqtt --node-cores 2 --window 20`, at 400,000 readings a second, for 45 to 55 s from a cold start. `70464337` and `ec29548f` ran alternately on an idle machine, three clusters at a time.
+Nothing was refused or wrong in the runs that finished.
+
+| | before | cores | acknowledgement p99, ms |
+| --- | --- | --- | --- |
+| 45,000 homes on three nodes | none of three runs finished | 2.59, 2.45, 2.62 | 174, 134, 143 |
+| the same with TLS | none of three | 3.09, 2.88, 3.14 | 169, 132, 156 |
+| 60,000 on five nodes | not run | 4.13, 4.15, 4.09 | 131, 120, 121 |
+
+In one of the old runs saving fell to 21,000 a second. In five a process of homes ended, we think from its backlog. Alone on another machine the old code had kept up once, on 3.86 cores with a p99 of 741 ms.
+
+**So the aims for CPU and for a p99 of 100 ms are missed.** In one run like the first row, 2.57 cores were: the MQTT loops 1.05, of which the kernel 0.71; merging 0.08; the compiler 0.43; the main loops 0.46; the workers 0.35.
+Five nodes send 40 batches a second from each to every partition, and their main loops took 0.9. A longer tick would cut that, at the cost of the p99. A run long enough to leave the compiler out was not made.
+
 ## Overload
 
 A loop stops reading once it has half of the port's memory in hand. Equal shares would then make every reading late, so the newest go first.
@@ -83,3 +99,13 @@ A process may open 20,000 files here, so a node takes 15,900 devices, and four o
 
 With three of four nodes full, the random choice has a long tail, and its last few homes are too few to hold a second open. That is the benchmark's change, and the manual now advises it.
 Up to 16,000 homes moved at each fault, most of them to one node. There is little margin against the lateness of 5 s.
+
+With TLS and mapped JSON the margin is gone. Every handshake is a full one, and no answer was wrong.
+
+| | slowest acknowledgement, s | slowest result | refused though on time |
+| --- | --- | --- | --- |
+| all 20,000 homes of three nodes reconnect at once (one run) | 4.5 | 111 ms | 0 |
+| 60,000 on five nodes, six faults about 4 s apart (three runs, idle machine) | 7.6, 8.5, 9.3 | 6.3, 6.5, 8.5 s | **11,111; 0; 6,892** |
+
+There the median acknowledgement took 3 to 4 s, so each fault struck before the last had been absorbed. We did not find out whether the nodes or the homes' four threads were the limit.
+The refusals are probably of stragglers, too few for `outage` to hold their second. Training the AOT cache on handshakes is untried, and 44% of a cold one is Java.
