@@ -45,4 +45,4 @@ Three nodes of two cores, 400,000 plugs of `moving`, and three alternating runs 
 | `faults --window 40 --faults 3`, which only pauses: worst delay, ms | 426; 396; 242 | 274; 298; 336 |
 
 Neither difference is beyond the noise. The JVMs were young, and short windows hide most of the keyed work. So three stays the default,
-until `surety bench faults` has been run with each at peak load and the true hour.
+until `surety bench faults` has been run with each at peak load and the true hour. [One short run of each at peak](ten-million-plugs.md#two-computing-replicas-or-three) did not change that.
