@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +34,26 @@ class LoadingSourceTest {
         restartSlowly();
 
         requireLowToGoOn();
+    }
+
+    /** Their loads were background work, which gets a twentieth of a busy node. */
+    @Test
+    void replicasThatAreBeingRestoredHurryWhenTheFirstIsLost() {
+        start(1);
+        live.cluster.machine(RESTARTED).setTaskCostUs(70_000);
+        overload();
+        IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).setTaskCostUs(0));
+        for (int look = 0; live.actions("restored low").isEmpty(); look++) {
+            assertThat(look).isLessThan(10_000);
+            live.simulation.runFor(2);
+            live.status();
+        }
+        setCostAtTheOthers(30_000);
+        live.cluster.machine(RESTARTED).kill();
+
+        long before = newestOfLow();
+        live.run(10);
+        assertThat(newestOfLow()).isGreaterThan(before + 7);
     }
 
     private void start(int seed) {
