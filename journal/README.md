@@ -14,6 +14,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [How the client decides to resend](client-failover.md)
 - [One tick, and batches that are earned](one-tick.md)
 - [A replay is told what is closed](seals-and-loads.md)
+- [The CPU around the readings](around-the-readings.md)
+- [Judging rows that come in no order](scattered-rows.md)
+- [A batch with a few late rows](few-late-rows.md)
 
 ### Outages
 
@@ -21,6 +24,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Keys that owe](keys-that-owe.md)
 - [A second waits for readings that are known to be held up](held-up-readings.md)
 - [Any open second may spill](any-second-spills.md)
+- [Answers in an outage](answers-in-an-outage.md)
 
 ### Storage
 
@@ -40,6 +44,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The Vector API, with no flag and no cold start](vector-kernels.md)
 - [Finding each key's own quantile](per-key-quantiles.md)
 - [Fewer rows, and a base in slices](cheaper-rows.md)
+- [Narrow lanes, and each key's counts as bit planes](narrow-lanes.md)
+- [A day's quantile for each of 2,000 feeders](a-day-of-quantiles.md)
 
 ### Queries and the graph
 
@@ -53,6 +59,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Where a table's rows live](tables.md)
 - [Planning joins, and tasks that read tasks](joins.md)
 - [One view for a task's subscribers](shared-views.md)
+- [Shuffling partial aggregates](shuffling-partial-aggregates.md)
+- [The grid example, cold and through faults](a-cold-grid.md)
 
 ### Replication and faults
 
@@ -66,6 +74,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Restarting beside a dead voter](restart-beside-a-dead-voter.md)
 - [Who votes while a replica moves](votes-in-a-move.md)
 - [Acting only on a catalog that is current](catalog-lease.md)
+- [From a close to its result, on three small nodes](the-close-traced.md)
 
 ### Backups and removals
 
@@ -82,6 +91,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [One budget for the heap](heap-budget.md)
 - [Keeping the heap near what is live](heap-size.md)
 - [Starting from an AOT cache](aot-cache.md)
+- [Ten million plugs on three two-core nodes](ten-million-plugs.md)
+- [What an open reading and a key are charged](price-of-a-reading.md)
 
 ### Large clusters
 
@@ -93,6 +104,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Knowing who is alive without pinging everyone](hearsay.md)
 - [The control state and the survey in a large cluster](state-and-survey.md)
 - [Many nodes joining at once](joining.md)
+- [The national fleet on thirty machines](the-national-fleet.md)
 
 ### Interfaces
 
@@ -106,6 +118,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Certificates before there is a cluster](secrets.md)
 - [Counting every result once, for longer than it is kept](the-record.md)
 - [The dashboard, metrics and log are views of the status](watching-from-the-status.md)
+- [Devices in ticks and rounds](mqtt-rounds.md)
+- [Text on a tick, and through a pipe](text-on-a-tick.md)
 
 ## Measurements
 
@@ -123,7 +137,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The dataflow redesign, which is not in the product](the-redesign.md)
 - [Runs up to `7152a46`](past-runs.md)
 
-## Testing
+## Tests and documents
 
 - [The simulation, and what it found](simulation.md)
 - [Steering real nodes into every path, on any machine](audit-scripts.md)
@@ -142,6 +156,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Documents that disagreed](documents-that-disagreed.md)
 - [A second reading of the tests that the cures changed](tests-that-the-cures-changed.md)
 - [A second reading of the tests that the new engine changed](tests-that-the-new-engine-changed.md)
+- [A second reading of the tests that the work on speed changed](tests-that-the-speed-work-changed.md)
+- [Retesting the cures, and random graphs on real nodes](retesting-the-cures.md)
+- [A shorter manual](a-shorter-manual.md)
 
 ## Bugs and their causes
 
@@ -289,6 +306,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [MicroRaft only logged its handlers' exceptions](swallowed-raft-failures.md)
 - [Two runs of `init` formed two clusters](two-founders.md)
 - [An unreadable sector in a snapshot stopped a start](unreadable-files.md)
+- [Cold nodes waited for a paused one, for what they had themselves](cold-nodes-passed-themselves-over.md)
 
 ### Old and empty disks
 
