@@ -11,6 +11,7 @@ import io.surety.dataflow.feed.FeedDirectory;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.dataflow.feed.Mark;
+import io.surety.dataflow.load.BackgroundPace;
 import io.surety.mesh.Async;
 import io.surety.mesh.CatalogLease;
 import io.surety.mesh.ClusterClock;
@@ -23,6 +24,7 @@ import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -174,12 +176,29 @@ public final class ControlView implements FeedDirectory, Joining.Control {
      * slow, so a second replica is asked as soon as the slide is overdue.
      */
     public long patienceMs(long streamId, long slide, long dueAfterMs) {
+        return untilCloseMs(streamId, slide)
+                .map(untilCloseMs -> untilCloseMs + dueAfterMs)
+                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
+    }
+
+    /** Asks for a slide, but not while the results of the one before are being made. Called on {@code own}. */
+    public void inGoodTime(Loop own, long streamId, long slide, Runnable ask) {
+        long restMs = untilCloseMs(streamId, slide)
+                .map(BackgroundPace::restBeforePreparing)
+                .orElse(0L);
+        if (restMs == 0) {
+            ask.run();
+        } else {
+            own.schedule(restMs, ask);
+        }
+    }
+
+    private Optional<Long> untilCloseMs(long streamId, long slide) {
         long nowMs = links.clock().nowMs();
         return map().stream(streamId)
                 .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
-                .map(stream -> stream.timetable().closesAtMs(slide) + dueAfterMs - nowMs)
-                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
-                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
+                .map(stream -> stream.timetable().closesAtMs(slide) - nowMs);
     }
 
     @Override

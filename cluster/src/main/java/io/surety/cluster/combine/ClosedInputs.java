@@ -115,12 +115,14 @@ public final class ClosedInputs {
     private void pull(Input input, ValueRange range) {
         input.pulling = true;
         input.askedAfter = after;
-        Async.insist(loop, () -> inputs.contains(input), () -> ask(input.branch, range), answer -> {
-            input.pulling = false;
-            input.pending = answer.value();
-            input.pendingRange = range;
-            onAnswer.run();
-        });
+        Runnable ask =
+                () -> Async.insist(loop, () -> inputs.contains(input), () -> ask(input.branch, range), answer -> {
+                    input.pulling = false;
+                    input.pending = answer.value();
+                    input.pendingRange = range;
+                    onAnswer.run();
+                });
+        services.control().inGoodTime(loop, scope.streamId(), after + 1, ask);
     }
 
     private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {

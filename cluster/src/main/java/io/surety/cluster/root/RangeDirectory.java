@@ -29,6 +29,10 @@ final class RangeDirectory {
         this.counts = counts;
     }
 
+    long streamId() {
+        return streamId;
+    }
+
     Loop loop() {
         return loop;
     }

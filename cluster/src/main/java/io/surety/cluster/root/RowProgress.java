@@ -39,6 +39,7 @@ final class RowProgress {
     private final NodeServices services;
     private final Loop loop;
     private final long taskId;
+    private final long streamId;
     private final Runnable onProgress;
     private final NavigableMap<Integer, Followed> partitions = new TreeMap<>();
     private final Poller<PartitionCalls.RowsReached> poller;
@@ -80,10 +81,11 @@ final class RowProgress {
         }
     }
 
-    RowProgress(NodeServices services, Loop loop, long taskId, Runnable onProgress) {
+    RowProgress(NodeServices services, Loop loop, TaskEntry task, Runnable onProgress) {
         this.services = services;
         this.loop = loop;
-        this.taskId = taskId;
+        this.taskId = task.id();
+        this.streamId = task.streamId();
         // A branch's answers come together, and are looked at together.
         this.onProgress = new Nudge(loop, onProgress);
         this.poller = pollerUpTo(Long.MAX_VALUE);
@@ -316,7 +318,7 @@ final class RowProgress {
                     reached.failures().forEach(run -> run.appendTo(followed.failures));
                     followed.counts.note(reached.through(), reached.rowCount());
                     followed.progressedAtMs = services.links().clock().nowMs();
-                    follow(followed);
+                    services.control().inGoodTime(loop, streamId, followed.through + 1, () -> follow(followed));
                     onProgress.run();
                 });
     }

@@ -72,7 +72,7 @@ final class TaskRoot {
         this.taskId = task.id();
         this.windows = windows;
         this.onDecision = onDecision;
-        this.rows = new RowProgress(services, loop, taskId, this::advance);
+        this.rows = new RowProgress(services, loop, task, this::advance);
         this.gather = new GatherProgress(services, loop, taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastCoverage(task));

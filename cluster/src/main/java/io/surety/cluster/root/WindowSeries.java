@@ -128,7 +128,13 @@ final class WindowSeries {
         charge(stopped ? 0 : Math.max(0, known.size() - MAX_SUMMARIES_AHEAD));
         if (!busy && (hasRoom() || positionAtGap() != null)) {
             busy = true;
-            Async.insist(loop, () -> !stopped, this::nextBatch, this::take);
+            long next = Objects.requireNonNullElse(positionAtGap(), Math.max(known.newest(), positions.getFirst())) + 1;
+            services.control()
+                    .inGoodTime(
+                            loop,
+                            directory.streamId(),
+                            next,
+                            () -> Async.insist(loop, () -> !stopped, this::nextBatch, this::take));
         }
     }
 

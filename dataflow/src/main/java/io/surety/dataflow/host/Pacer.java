@@ -80,7 +80,7 @@ final class Pacer {
         ahead = slice;
         if (!hasTurnAhead) {
             hasTurnAhead = true;
-            loop.executeSlice(ownerId, new Work.Task(ownerId), Urgency.AHEAD, () -> {
+            loop.executeAhead(ownerId, () -> {
                 hasTurnAhead = false;
                 takeAhead().ifPresent(Runnable::run);
             });

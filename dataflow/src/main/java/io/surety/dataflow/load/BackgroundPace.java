@@ -29,6 +29,9 @@ public final class BackgroundPace {
     /** A step that cannot be sliced begins within this long after that, so that it is over by the next close. */
     private static final long LULL_MS = 250;
 
+    /** Getting ready for the next slide waits until this long after a close. */
+    private static final long PREPARE_AFTER_MS = 150;
+
     private static final long SLIDE_MS = 1_000;
 
     private final Clock clock;
@@ -114,6 +117,19 @@ public final class BackgroundPace {
         long closeMs = closeAtMs;
         return closeMs == Long.MIN_VALUE
                 || Math.floorMod(clock.monotonicMs() - closeMs + QUIET_BEFORE_MS - QUIET_MS, SLIDE_MS) < LULL_MS;
+    }
+
+    /** How long to put off getting ready for a slide that closes in so long. */
+    public static long restBeforePreparing(long untilCloseMs) {
+        return untilCloseMs > SLIDE_MS ? 0 : Math.max(0, untilCloseMs - SLIDE_MS + PREPARE_AFTER_MS);
+    }
+
+    /** The same for the next close. */
+    long restBeforePreparing() {
+        long closeMs = closeAtMs;
+        return closeMs == Long.MIN_VALUE
+                ? 0
+                : restBeforePreparing(Math.floorMod(closeMs - clock.monotonicMs(), SLIDE_MS));
     }
 
     /** Lengthens a rest that would end while results are being made. */

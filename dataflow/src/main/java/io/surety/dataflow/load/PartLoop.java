@@ -32,6 +32,17 @@ public final class PartLoop extends WorkerLoop {
         return pace.outsideQuiet(Math.clamp(restsUntilMs - platform.clock().monotonicMs(), 0, pace.backlogMs()));
     }
 
+    /** Runs a slice that only gets ready for the next slide, once the cores are no longer wanted for the last one's results. */
+    public void executeAhead(long taskId, Runnable slice) {
+        Runnable submit = () -> executeSlice(taskId, new Work.Task(taskId), Urgency.AHEAD, slice);
+        long restMs = pace.restBeforePreparing();
+        if (restMs == 0) {
+            submit.run();
+        } else {
+            worker().loop().schedule(restMs, submit);
+        }
+    }
+
     /** Runs a slice that no result waits for, last of all. */
     public void executeInBackground(Runnable slice) {
         worker().submit(new Work.Spare(), Urgency.LOADING, () -> {
