@@ -7,10 +7,10 @@ import io.surety.bench.check.TaskRecord;
 import io.surety.bench.feed.Feeder;
 import io.surety.bench.feed.HttpSink;
 import io.surety.bench.feed.Ledger;
-import io.surety.bench.feed.MqttSink;
 import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
+import io.surety.bench.mqtt.MqttSink;
 import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.workload.PlugStream;
@@ -60,13 +60,13 @@ public final class Session implements AutoCloseable {
         firstEnd = startSecond - voltline.latenessSeconds() + 1;
         Trace trace = Trace.of(
                 new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
-        api.apply(voltline.manifest("manual", settings.profile()), false);
+        api.apply(manifest("manual"), false);
         ledger = new Ledger(trace);
         tally = new Tally(voltline.latenessSeconds() * 1000L);
         sink = switch (settings.protocol()) {
             case NATIVE -> new NativeSink(api);
             case HTTP -> new HttpSink(api);
-            case MQTT -> new MqttSink(api, trace);
+            case MQTT, MQTT_JSON -> new MqttSink(api, trace, settings.protocol().payload());
         };
         Schedule schedule =
                 new Schedule(trace, settings.delivery(), settings.batchPlugs(), startSecond, Long.MAX_VALUE);
@@ -88,7 +88,7 @@ public final class Session implements AutoCloseable {
     public void goLive() throws IOException, InterruptedException {
         await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
         feeder.releaseClock();
-        api.apply(voltline.manifest("wall", settings.profile()), false);
+        api.apply(manifest("wall"), false);
         if (sink instanceof MqttSink homes) {
             homes.goLive();
         }
@@ -173,6 +173,10 @@ public final class Session implements AutoCloseable {
 
     static long nowSecond() {
         return System.currentTimeMillis() / 1000;
+    }
+
+    private String manifest(String clock) {
+        return settings.protocol().payload().declaredIn(voltline.manifest(clock, settings.profile()));
     }
 
     private void subscribe(Task task, long from, long first, Results.RowMode rows, Consumer<Results.Line> consumer) {

@@ -1,5 +1,6 @@
 package io.surety.bench;
 
+import io.surety.bench.mqtt.Payload;
 import io.surety.client.Results;
 import io.surety.workload.Delivery;
 import io.surety.workload.Profile;
@@ -34,7 +35,16 @@ public record Settings(
     public enum Protocol {
         NATIVE,
         HTTP,
-        MQTT
+        MQTT,
+        MQTT_JSON;
+
+        boolean isMqtt() {
+            return this == MQTT || this == MQTT_JSON;
+        }
+
+        Payload payload() {
+            return this == MQTT_JSON ? Payload.JSON : Payload.CSV;
+        }
     }
 
     private static final int REPLAY_READINGS_IN_FLIGHT = 1_000_000;
@@ -44,8 +54,8 @@ public record Settings(
         require(windowSeconds >= 1, "the window must be at least one second");
         require(fillSeconds >= 0, "the fill cannot be negative");
         require(seconds >= 0 && faults >= 0 && (seconds > 0 || faults > 0), "there must be seconds or faults to time");
-        require(protocol != Protocol.MQTT || scenario.live(), scenario + " is not live, so it cannot use mqtt");
-        require(protocol == Protocol.MQTT || scenario != Scenario.RECONNECT, scenario + " needs mqtt");
+        require(!protocol.isMqtt() || scenario.live(), scenario + " is not live, so it cannot use mqtt");
+        require(protocol.isMqtt() || scenario != Scenario.RECONNECT, scenario + " needs mqtt");
         require(
                 faults == 0 || (scenario.live() && scenario != Scenario.RAMP && scenario != Scenario.RESIZE),
                 scenario + " takes no faults");

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.bench.Voltline;
-import io.surety.bench.feed.MqttSink;
+import io.surety.bench.mqtt.MqttSink;
+import io.surety.bench.mqtt.Payload;
 import io.surety.cli.local.ProcessCluster;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
@@ -110,7 +111,8 @@ class SecuredClusterTest {
         Credentials sender = Credentials.read(dir.resolve("s/ca.pem"), dir.resolve("s/ingest.token"));
         long second = 1_700_000_007;
         Trace trace = Trace.of(new TraceSpec(1, Profile.MOVING, 30, 200, second));
-        try (MqttSink homes = new MqttSink(new ClusterApi(List.of(url(0), url(1), url(2)), sender), trace)) {
+        try (MqttSink homes =
+                new MqttSink(new ClusterApi(List.of(url(0), url(1), url(2)), sender), trace, Payload.CSV)) {
             homes.goLive();
             ReadingBatch batch = new ReadingBatch(homes.schema(), 200);
             trace.addReadings(second, 0, 200, batch);

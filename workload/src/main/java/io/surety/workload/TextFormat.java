@@ -52,7 +52,7 @@ public enum TextFormat {
         }
     }
 
-    private static void appendThousandths(long thousandths, StringBuilder text) {
+    public static void appendThousandths(long thousandths, StringBuilder text) {
         text.append(thousandths < 0 ? "-" : "").append(Math.abs(thousandths / 1000));
         long fraction = Math.abs(thousandths % 1000);
         if (fraction != 0) {

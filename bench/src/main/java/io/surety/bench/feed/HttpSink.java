@@ -64,7 +64,7 @@ public final class HttpSink implements Sink {
     }
 
     /** The verdicts that a reply, or a message on the rejection topic, lists. */
-    static Verdicts verdicts(int rows, JsonNode reply) {
+    public static Verdicts verdicts(int rows, JsonNode reply) {
         return new Verdicts(
                 rows,
                 reply.required("rejections").valueStream().map(HttpSink::run).toList());

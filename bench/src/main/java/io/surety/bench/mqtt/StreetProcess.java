@@ -1,4 +1,4 @@
-package io.surety.bench.feed;
+package io.surety.bench.mqtt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,6 +24,11 @@ final class StreetProcess implements AutoCloseable {
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
+                        "-Xmn32m",
+                        "-Xms256m",
+                        "-XX:+UseSerialGC",
+                        // Nearly all its time is the kernel's, so better code would not pay for its compiler.
+                        "-XX:TieredStopAtLevel=1",
                         // Standard output is the pipe.
                         "-Xlog:disable",
                         "-XX:+DisplayVMOutputToStderr",

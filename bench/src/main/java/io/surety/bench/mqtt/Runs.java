@@ -1,4 +1,4 @@
-package io.surety.bench.feed;
+package io.surety.bench.mqtt;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;

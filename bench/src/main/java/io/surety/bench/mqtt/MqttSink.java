@@ -1,15 +1,17 @@
-package io.surety.bench.feed;
+package io.surety.bench.mqtt;
 
+import io.surety.bench.feed.NativeSink;
+import io.surety.bench.feed.Sink;
 import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.workload.Trace;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,30 +25,39 @@ import java.util.stream.IntStream;
  */
 public final class MqttSink implements Sink {
     private static final int HOMES_PER_PROCESS = 15_000;
+    /** Homes send in the order of their numbers, so the processes take turns, or one would be busy at a time. */
+    private static final int HOMES_PER_TURN = 100;
+
     private static final int MAX_UNANSWERED_ROWS = 8_000_000;
     private static final long CONNECT_PATIENCE_SECONDS = 120;
 
     private final Sink history;
     private final List<StreetProcess> streets = new ArrayList<>();
-    private final Map<Long, StreetProcess> streetOfHome = new HashMap<>();
+    private final Long2ObjectMap<StreetProcess> streetOfHome = new Long2ObjectOpenHashMap<>();
     private final Semaphore room = new Semaphore(MAX_UNANSWERED_ROWS);
     private volatile boolean live;
 
     /** Returns once every home is connected. */
-    public MqttSink(ClusterApi api, Trace trace) throws IOException, InterruptedException {
+    public MqttSink(ClusterApi api, Trace trace, Payload payload) throws IOException, InterruptedException {
         history = new NativeSink(api);
-        for (int first = 0; first < trace.homeCount(); first += HOMES_PER_PROCESS) {
-            List<Long> homes = IntStream.range(first, Math.min(first + HOMES_PER_PROCESS, trace.homeCount()))
-                    .mapToObj(home -> trace.homeId(trace.firstPlug(home)))
+        int processes = Math.ceilDiv(trace.homeCount(), HOMES_PER_PROCESS);
+        while (streets.size() < processes) {
+            List<Integer> numbers = IntStream.range(0, trace.homeCount())
+                    .filter(home -> home / HOMES_PER_TURN % processes == streets.size())
+                    .boxed()
+                    .toList();
+            List<Long> homes = numbers.stream()
+                    .map(home -> trace.homeId(trace.firstPlug(home)))
                     .toList();
             StreetProcess street = new StreetProcess(new Street.Plan(
                     api.urls(),
                     api.credentials().authorityFile().map(Object::toString).orElse(null),
                     api.credentials().token(),
-                    first,
+                    payload,
+                    numbers,
                     homes));
             streets.add(street);
-            homes.forEach(home -> streetOfHome.put(home, street));
+            homes.forEach(home -> streetOfHome.put(home.longValue(), street));
         }
         reconnectAll();
     }

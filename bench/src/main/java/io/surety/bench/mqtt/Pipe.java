@@ -1,4 +1,4 @@
-package io.surety.bench.feed;
+package io.surety.bench.mqtt;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -28,6 +28,10 @@ final class Pipe {
     Pipe(InputStream in, OutputStream out) {
         this.in = new DataInputStream(new BufferedInputStream(in));
         this.out = new DataOutputStream(new BufferedOutputStream(out));
+    }
+
+    boolean hasLetter() throws IOException {
+        return in.available() > 0;
     }
 
     /** Throws {@link java.io.EOFException} once the other process has ended. */
