@@ -51,7 +51,7 @@ final class Ports {
             new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
-    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget);
+    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget, 32 << 20);
 
     Ports() {
         background.freezeTime();

@@ -2,6 +2,7 @@ package io.surety.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -51,7 +52,12 @@ final class ClientFiles {
 
     static ClientFiles ofThisProcess() {
         UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return new ClientFiles(system.getMaxFileDescriptorCount(), system::getOpenFileDescriptorCount);
+        return new ClientFiles(system.getMaxFileDescriptorCount(), () -> {
+            // Since Linux 6.2 this size is the count. The JDK lists every file, which costs a fleet's node 2% of a
+            // core.
+            long count = new File("/proc/self/fd").length();
+            return count > 0 ? count : system.getOpenFileDescriptorCount();
+        });
     }
 
     /** Takes a connection if there is room. Devices that came while the limit was higher cannot use up the reserve. */

@@ -2,13 +2,14 @@ package io.surety.server;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.surety.server.access.Access;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
  * Opens client ports, and hands each connection to its protocol. It uses NIO, since Netty's epoll transport reads all
  * that a closing client has sent, even from a connection that is told to wait.
  */
-record Listener(EventLoopGroup accepting, Access access, String host) {
+record Listener(EventLoopGroup accepting, ChannelFactory<ServerChannel> sockets, Access access, String host) {
     private static final int IDLE_SECONDS = 60;
 
     /**
@@ -35,7 +36,7 @@ record Listener(EventLoopGroup accepting, Access access, String host) {
         ServerBootstrap server = new ServerBootstrap()
                 .group(accepting, loops)
                 .handler(admission)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory(sockets)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT), queues > 1)
                 .childHandler(new ChannelInitializer<>() {

@@ -3,6 +3,7 @@ package io.surety.server;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.api.Gateway;
@@ -12,7 +13,9 @@ import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
 import io.surety.server.http.Parsers;
+import io.surety.server.mqtt.DeviceChannel;
 import io.surety.server.mqtt.MqttPort;
+import io.surety.server.mqtt.Ticks;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
@@ -38,13 +41,16 @@ public final class Server implements AutoCloseable {
 
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+    /** These also shake hands, and a fleet that reconnects must leave cores for the results. */
+    private static final int MQTT_LOOPS = Integer.getInteger("x.loops", Math.clamp(CORES / 2, 1, 8));
+
     // A thread of its own, so that the kernel's queues are emptied whatever else is busy.
     private final EventLoopGroup accepting = loops("accept", 1);
     // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
     private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
     private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
-    // These also shake hands and parse, and a fleet that reconnects needs every core.
-    private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.min(CORES, 8));
+    private final EventLoopGroup mqttLoops =
+            new MultiThreadIoEventLoopGroup(MQTT_LOOPS, new DefaultThreadFactory("mqtt-io", true), Ticks.newFactory());
     private final ScheduledExecutorService merging =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ScheduledExecutorService keeping =
@@ -97,9 +103,14 @@ public final class Server implements AutoCloseable {
         ClientFiles files = ClientFiles.ofThisProcess();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
-        MqttPort mqtt =
-                new MqttPort(gateway, merger, server.keeping, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
-        Listener listener = new Listener(server.accepting, access, bindHost);
+        MqttPort mqtt = new MqttPort(
+                gateway,
+                merger,
+                server.keeping,
+                access,
+                new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES),
+                MQTT_BUDGET_BYTES / 2 / MQTT_LOOPS);
+        Listener listener = new Listener(server.accepting, NioServerSocketChannel::new, access, bindHost);
         try {
             server.httpPort = listener.listen(
                     httpPort, 1, server.httpLoops, new Admission("HTTP", ClientFiles.Kind.OTHER, files), http::serve);
@@ -109,12 +120,13 @@ public final class Server implements AutoCloseable {
                     server.binaryLoops,
                     new Admission("binary", ClientFiles.Kind.OTHER, files),
                     pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
-            server.mqttPort = listener.listen(
-                    mqttPort,
-                    MQTT_ACCEPT_QUEUES,
-                    server.mqttLoops,
-                    new Admission("MQTT", ClientFiles.Kind.DEVICE, files),
-                    mqtt::serve);
+            server.mqttPort = new Listener(server.accepting, DeviceChannel.Acceptor::new, access, bindHost)
+                    .listen(
+                            mqttPort,
+                            MQTT_ACCEPT_QUEUES,
+                            server.mqttLoops,
+                            new Admission("MQTT", ClientFiles.Kind.DEVICE, files),
+                            mqtt::serve);
         } catch (UncheckedIOException e) {
             server.close();
             throw e;

@@ -21,7 +21,7 @@ public final class MergedBatch {
     private static final int STRING_BYTES = 48;
 
     /** A send's rows in this batch, which start at {@code first}. */
-    private record Piece(Send send, int first) {}
+    private record Piece(Sender send, int first) {}
 
     public final ReadingBatch readings;
 
@@ -73,11 +73,11 @@ public final class MergedBatch {
         return sealed;
     }
 
-    public boolean endsWith(Send send) {
+    public boolean endsWith(Sender send) {
         return !pieces.isEmpty() && pieces.getLast().send() == send;
     }
 
-    public void add(Send send, ReadingBatch from, int row) {
+    public void add(Sender send, ReadingBatch from, int row) {
         int index = size();
         if (!endsWith(send)) {
             pieces.add(new Piece(send, index));
@@ -128,12 +128,16 @@ public final class MergedBatch {
         for (int piece = found >= 0 ? found : -found - 2;
                 piece < pieces.size() && pieces.get(piece).first() <= last;
                 piece++) {
-            pieces.get(piece).send().fail(failure);
+            for (int row = Math.max(first, pieces.get(piece).first()); row <= last && row < end(piece); row++) {
+                pieces.get(piece).send().fail(rowsInSend[row], failure);
+            }
         }
     }
 
     public void fail(SuretyException failure) {
-        pieces.forEach(piece -> piece.send().fail(failure));
+        if (size() > 0) {
+            failRows(0, size() - 1, failure);
+        }
         answerSends();
         answered.completeExceptionally(failure);
     }
@@ -145,7 +149,7 @@ public final class MergedBatch {
 
     private void answerSends() {
         for (int index = 0; index < pieces.size(); index++) {
-            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
+            pieces.get(index).send().answered(rowsInSend, pieces.get(index).first(), end(index));
             answeredSends = index + 1;
         }
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One sender's rows, collecting their verdicts. Owned by one thread once queued. */
-public final class Send {
+public final class Send implements Sender {
     public final CompletableFuture<Verdicts> future = new CompletableFuture<>();
     private final Verdicts.Builder verdicts = new Verdicts.Builder();
     private final int rows;
@@ -22,22 +22,27 @@ public final class Send {
         unanswered = rows;
     }
 
-    /** Records the verdict of a row that was not saved. */
+    @Override
     public void note(int row, Verdicts.Run run) {
         verdicts.add(row, run.verdict(), run.detail());
     }
 
-    /** Records a failure of some rows, which must still be counted as {@link #answered}. */
-    void fail(SuretyException cause) {
+    @Override
+    public void fail(int row, SuretyException cause) {
         failure = failure == null || cause instanceof SentBackException ? cause : failure;
         if (failsAtOnce) {
             future.completeExceptionally(cause);
         }
     }
 
-    @Nullable
-    SuretyException failure() {
+    @Override
+    public @Nullable SuretyException failure() {
         return failure;
+    }
+
+    @Override
+    public void answered(int[] own, int from, int to) {
+        answered(to - from);
     }
 
     public void answered(int count) {

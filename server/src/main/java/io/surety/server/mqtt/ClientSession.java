@@ -155,10 +155,10 @@ final class ClientSession {
                 : insist(Visit.PATIENCE, () -> act(new Answer(packet, releaseFollows, success)));
     }
 
-    void answered(Publication publication, boolean releaseFollows) {
-        answeredThrough = Math.max(answeredThrough, publication.number);
+    void answered(long number, int packetId, boolean releaseFollows) {
+        answeredThrough = Math.max(answeredThrough, number);
         if (!releaseFollows && !numbersById.isEmpty()) {
-            var _ = release(publication.packetId);
+            var _ = release(packetId);
         }
     }
 

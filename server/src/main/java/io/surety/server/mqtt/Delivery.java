@@ -11,6 +11,7 @@ import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * to be current, since a retry that read it another way could save a second reading.
  */
 final class Delivery {
-    private static final int MAX_ROWS = 10_000;
+    static final int MAX_ROWS = 10_000;
 
     /** A refusal for each stream that did not save all of the message. It fails if that is unknown. */
     final CompletableFuture<List<Refusal>> result = new CompletableFuture<>();
@@ -47,6 +48,13 @@ final class Delivery {
                 retryOrGiveUp(Topics.streamNamedBy(message.topic()), Failures.explainIngest(thrown));
             }
         }));
+    }
+
+    void resume(Parcel.Attempt first) {
+        lease.overdraw(Merger.bytesHeldBy(first.chunk()));
+        MessageRows rows = new MessageRows(first.chunk(), new BitSet(0));
+        parcels.add(new Parcel(publisher, first.stream(), rows, StreamsView.UNKNOWN_CLOCK));
+        var _ = parcels.getFirst().resume(visit, first).whenComplete((_, thrown) -> finish(thrown));
     }
 
     private void readAndSend(StreamsView view) {

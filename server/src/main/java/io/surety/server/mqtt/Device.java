@@ -1,5 +1,6 @@
 package io.surety.server.mqtt;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
 import io.surety.server.access.Role;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -182,6 +184,27 @@ final class Device {
         }
     }
 
+    /** Adds a message's acknowledgement of success to those for {@link #sendAnswers}. */
+    static void putAnswer(long envelope, ByteBuffer answers) {
+        MqttMessageType type =
+                Envelope.qos(envelope) == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
+        answers.put((byte) (type.value() << 4)).put((byte) Short.BYTES).putShort((short) Envelope.packetId(envelope));
+    }
+
+    /** Sends what has been put, if anything, and clears it. The client must have been welcomed. */
+    void sendAnswers(ByteBuffer answers) {
+        if (answers.flip().hasRemaining() && channel instanceof DeviceChannel socket) {
+            socket.offer(answers);
+        }
+        ByteBuf rest = answers.hasRemaining()
+                ? channel.alloc().buffer(answers.remaining()).writeBytes(answers)
+                : null;
+        answers.clear();
+        if (rest != null) {
+            write(rest);
+        }
+    }
+
     void complete(int packetId) {
         reply(MqttMessageType.PUBCOMP, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
     }
@@ -256,12 +279,16 @@ final class Device {
         } else if (waiting != null) {
             waiting.add(message);
         } else if (isConnected()) {
-            channel.writeAndFlush(message).addListener(written -> {
-                if (!written.isSuccess() && isConnected()) {
-                    linger();
-                }
-            });
+            write(message);
         }
+    }
+
+    private void write(Object packets) {
+        channel.writeAndFlush(packets).addListener(written -> {
+            if (!written.isSuccess() && isConnected()) {
+                linger();
+            }
+        });
     }
 
     /** Details quote the sender's text, and MQTT allows no control characters in a string. */

@@ -1,7 +1,5 @@
 package io.surety.server.mqtt;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.surety.protocol.ErrorCode;
@@ -13,22 +11,28 @@ import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
-import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's messages, which are saved side by side and answered in the order in which they came. A refusal that the
  * answer cannot carry is kept first. Used on the connection's loop.
+ *
+ * <p>A message in a {@link Round} is only its envelope here. One that is dealt with alone also has an {@link Unanswered}.
  */
 final class Inbox {
     private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+
+    /** About what a byte of a message takes, with its rows, if it comes to be dealt with alone. */
+    private static final int HELD_PER_BYTE = 5;
 
     /** A client sends a message again only on a new connection. Until then its other messages are served. */
     private static final long LEAST_RESEND_MS = 10_000;
@@ -52,59 +56,130 @@ final class Inbox {
         }
     }
 
-    /** @param prepared complete once the session lets it be answered; it fails if it must be sent again */
-    private record Judged(Unanswered message, CompletableFuture<?> prepared) {}
+    final Turns.Turn turn;
 
     private final MqttPort port;
+    private final Desk desk;
     private final Device client;
     private final ClientSession session;
-    private final BiConsumer<Disconnect, String> end;
-    private final Runnable onAnswers;
-    private final ArrayDeque<Unanswered> saving = new ArrayDeque<>();
-    private final ArrayDeque<Judged> judged = new ArrayDeque<>(1);
+    private final MqttConnection connection;
+
+    /** Of the messages after {@link #answered}, by their numbers. Its length is a power of two. */
+    private long[] envelopes = new long[2];
+
+    // These three are by number too.
+    private final Map<Long, Unanswered> alone = new HashMap<>();
+    /** Complete once the session lets the message be answered. One fails if it must be sent again. */
+    private final Map<Long, CompletableFuture<?>> prepared = new HashMap<>();
+    /** Complete once the message is saved or alone, for those that a resend waits on. */
+    private @Nullable Map<Long, CompletableFuture<Void>> awaited;
 
     /** Why the connection will end once the earlier messages are answered, if it will. */
     private @Nullable SuretyException ending;
 
     private boolean resendAsked;
     private long published;
+    private long judged;
+    private long answered;
     private int owedCompletions;
 
-    Inbox(MqttPort port, Device client, ClientSession session, BiConsumer<Disconnect, String> end, Runnable onAnswers) {
-        this.port = port;
+    Inbox(Desk desk, Device client, ClientSession session, MqttConnection connection) {
+        this.port = desk.port;
+        this.desk = desk;
         this.client = client;
         this.session = session;
-        this.end = end;
-        this.onAnswers = onAnswers;
+        this.connection = connection;
+        turn = new Turns.Turn(connection::takeTurn);
     }
 
     int size() {
-        return saving.size() + judged.size();
+        return (int) (published - answered);
     }
 
     boolean owesManyCompletions() {
         return owedCompletions > MAX_OWED_COMPLETIONS;
     }
 
-    void add(MqttPublishMessage packet, int packetBytes) {
-        Message message =
-                new Message(packet.variableHeader().topicName(), ByteBufUtil.getBytes(packet.payload()), packetBytes);
-        MqttQoS qos = packet.fixedHeader().qosLevel();
+    void add(long envelope, String topic, byte[] payload, int from, int to) {
+        if (size() == envelopes.length) {
+            // Each number finds its envelope in either half.
+            envelopes = Arrays.copyOf(envelopes, 2 * size());
+            System.arraycopy(envelopes, 0, envelopes, size(), size());
+        }
+        long number = ++published;
+        envelopes[slot(number)] = envelope;
+        desk.turns.take(heldBytes(envelope));
+        long earlier = Envelope.repeated(envelope) ? lastWithIdOf(number) : answered;
+        boolean ordinary = ending == null
+                && earlier == answered
+                && client.role != Role.READ
+                && Envelope.packetBytes(envelope) <= Device.MAX_PACKET_BYTES;
+        if (ordinary && desk.gather(this, number, topic, payload, from, to)) {
+            return;
+        }
+        byte[] own = Arrays.copyOfRange(payload, from, to);
+        Arrival arrival = Arrival.now(port.publisher.gateway);
+        if (earlier == answered || alone.containsKey(earlier) || Envelope.isSaved(envelopes[slot(earlier)])) {
+            takeBack(number, topic, own, arrival, null);
+        } else {
+            awaited = awaited != null ? awaited : new HashMap<>();
+            var _ = awaited.computeIfAbsent(earlier, _ -> new CompletableFuture<>())
+                    .thenRun(() -> takeBack(number, topic, own, arrival, null));
+        }
+    }
+
+    private int slot(long number) {
+        return (int) number & (envelopes.length - 1);
+    }
+
+    private static long heldBytes(long envelope) {
+        return MESSAGE_OVERHEAD_BYTES
+                + (long) HELD_PER_BYTE * Math.min(Envelope.packetBytes(envelope), Device.MAX_PACKET_BYTES);
+    }
+
+    /** The last message in hand before this one that has its packet id, or else {@link #answered}. */
+    private long lastWithIdOf(long number) {
+        int packetId = Envelope.packetId(envelopes[slot(number)]);
+        long earlier = packetId == 0 ? answered : number - 1;
+        while (earlier > answered && Envelope.packetId(envelopes[slot(earlier)]) != packetId) {
+            earlier--;
+        }
+        return earlier;
+    }
+
+    /** Notes that a round has saved a message. {@link #answerInOrder} must follow. */
+    void saved(long number) {
+        envelopes[slot(number)] = Envelope.saved(envelopes[slot(number)]);
+        tellResends(number);
+    }
+
+    /** Deals with a message alone, from its start or after its first attempt. */
+    void takeBack(long number, String topic, byte[] payload, Arrival arrival, Parcel.@Nullable Attempt attempt) {
+        long envelope = envelopes[slot(number)];
+        MqttQoS qos = Envelope.qos(envelope);
         MemoryBudget.Lease lease = port.budget.lease();
-        int packetId = Math.max(0, packet.variableHeader().packetId());
+        int packetId = Envelope.packetId(envelope);
         Publication publication = new Publication(
-                message,
+                new Message(topic, payload, Envelope.packetBytes(envelope)),
                 packetId,
-                ++published,
-                packetId != 0 && packet.fixedHeader().isDup());
+                number,
+                packetId != 0 && Envelope.repeated(envelope));
         Unanswered first = publication.repeated ? firstSendOf(publication) : null;
         CompletableFuture<Outcome> outcome = first != null
                 ? first.outcome()
-                : save(publication, lease).thenCompose(refusals -> keep(publication, qos, refusals));
-        saving.add(new Unanswered(first != null ? first.publication() : publication, qos, outcome, lease));
+                : save(new Visit(client, session, publication, arrival), lease, attempt)
+                        .thenCompose(refusals -> keep(publication, qos, refusals));
+        alone.put(number, new Unanswered(first != null ? first.publication() : publication, qos, outcome, lease));
         // At once as well, since one read can hold hundreds of messages.
         noteFailure(outcome);
         answerAfter(outcome);
+        tellResends(number);
+    }
+
+    private void tellResends(long number) {
+        if (awaited != null && awaited.remove(number) instanceof CompletableFuture<Void> settled) {
+            settled.complete(null);
+        }
     }
 
     private void answerAfter(CompletableFuture<?> outcome) {
@@ -118,7 +193,7 @@ final class Inbox {
 
     /** A client may repeat a message on the same connection while that is still in hand. */
     private @Nullable Unanswered firstSendOf(Publication publication) {
-        return Stream.concat(judged.stream().map(Judged::message), saving.stream())
+        return alone.values().stream()
                 .filter(earlier -> publication.repeats(earlier.publication()))
                 .findFirst()
                 .orElse(null);
@@ -138,21 +213,30 @@ final class Inbox {
             if (thrown == null) {
                 client.complete(packetId);
             } else {
-                end.accept(Disconnect.SERVER_BUSY, Failures.explain(thrown).detail());
+                connection.end(Disconnect.SERVER_BUSY, Failures.explain(thrown).detail());
             }
-            onAnswers.run();
+            connection.resume();
         });
     }
 
-    private CompletableFuture<List<Refusal>> save(Publication publication, MemoryBudget.Lease lease) {
+    private CompletableFuture<List<Refusal>> save(
+            Visit visit, MemoryBudget.Lease lease, Parcel.@Nullable Attempt attempt) {
+        Publication publication = visit.publication();
         Message message = publication.message;
+        long bytes = (long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length;
+        Delivery delivery = new Delivery(port.publisher, visit, lease);
+        if (attempt != null) {
+            lease.overdraw(bytes);
+            delivery.resume(attempt);
+            return delivery.result;
+        }
         try {
             client.role.require(Set.of(Role.INGEST));
             // It would get no answer and be sent again, and one with no time of its own might then count twice.
             if (ending != null && publication.packetId != 0) {
                 throw ending;
             }
-            lease.take((long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length);
+            lease.take(bytes);
         } catch (SuretyException failure) {
             String stream = Topics.streamNamedBy(message.topic());
             Failures.noteRefused(port.publisher.gateway, stream, failure);
@@ -160,8 +244,6 @@ final class Inbox {
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));
         }
-        Visit visit = new Visit(client, session, publication, Arrival.now(port.publisher.gateway));
-        Delivery delivery = new Delivery(port.publisher, visit, lease);
         delivery.readWhenCurrent();
         return delivery.result;
     }
@@ -218,26 +300,62 @@ final class Inbox {
     }
 
     /** It goes on after the connection has ended, to give back memory and to tell those who watch for rejections. */
-    private void answerInOrder() {
-        while (!saving.isEmpty() && saving.element().outcome().isDone()) {
-            Unanswered message = saving.remove();
-            judged.add(new Judged(message, prepare(message)));
+    void answerInOrder() {
+        while (judged < published && (Envelope.isSaved(envelopes[slot(judged + 1)]) || prepareIfDone(judged + 1))) {
+            judged++;
         }
-        while (!judged.isEmpty() && judged.element().prepared().isDone()) {
-            Judged next = judged.remove();
-            Unanswered message = next.message();
-            message.lease().release();
-            if (next.prepared().isCompletedExceptionally()) {
-                // MQTT has no other way to say "send it again".
-                end.accept(
-                        Disconnect.SERVER_BUSY,
-                        Failures.explain(next.prepared().exceptionNow()).detail());
-            }
-            if (!message.outcome().isCompletedExceptionally()) {
-                answer(message, message.outcome().resultNow());
-            }
+        while (answered < judged && (answerIfSaved(answered + 1) || answerIfPrepared(answered + 1))) {
+            desk.turns.release(heldBytes(envelopes[slot(++answered)]));
         }
-        onAnswers.run();
+        client.sendAnswers(desk.answers);
+        connection.resume();
+    }
+
+    private boolean prepareIfDone(long number) {
+        Unanswered message = alone.get(number);
+        if (message == null || !message.outcome().isDone()) {
+            return false;
+        }
+        prepared.put(number, prepare(message));
+        return true;
+    }
+
+    private boolean answerIfSaved(long number) {
+        long envelope = envelopes[slot(number)];
+        int packetId = Envelope.packetId(envelope);
+        if (Envelope.isSaved(envelope) && packetId != 0 && client.isConnected()) {
+            if (!desk.answers.hasRemaining()) {
+                client.sendAnswers(desk.answers);
+            }
+            if (client.awaitsWelcome()) {
+                client.acknowledge(packetId, Envelope.qos(envelope), null, false);
+            } else {
+                Device.putAnswer(envelope, desk.answers);
+            }
+            session.answered(number, packetId, Envelope.qos(envelope) == MqttQoS.EXACTLY_ONCE);
+        }
+        return Envelope.isSaved(envelope);
+    }
+
+    private boolean answerIfPrepared(long number) {
+        CompletableFuture<?> leave = Objects.requireNonNull(prepared.get(number));
+        if (!leave.isDone()) {
+            return false;
+        }
+        client.sendAnswers(desk.answers);
+        prepared.remove(number);
+        Unanswered message = Objects.requireNonNull(alone.remove(number));
+        message.lease().release();
+        if (leave.isCompletedExceptionally()) {
+            // MQTT has no other way to say "send it again".
+            connection.end(
+                    Disconnect.SERVER_BUSY,
+                    Failures.explain(leave.exceptionNow()).detail());
+        }
+        if (!message.outcome().isCompletedExceptionally()) {
+            answer(message, message.outcome().resultNow());
+        }
+        return true;
     }
 
     /** Not before those ahead of it are judged: if this node dies from here on, nobody can tell whether it answered. */
@@ -246,14 +364,14 @@ final class Inbox {
         if (outcome.isCompletedExceptionally() || !outcome.resultNow().mayAcknowledge() || !client.isConnected()) {
             return outcome;
         }
-        CompletableFuture<?> prepared = session.prepareAnswer(
+        CompletableFuture<?> leave = session.prepareAnswer(
                 message.publication(),
                 message.releaseFollows(),
                 outcome.resultNow().success());
-        if (!prepared.isDone()) {
-            answerAfter(prepared);
+        if (!leave.isDone()) {
+            answerAfter(leave);
         }
-        return prepared;
+        return leave;
     }
 
     private void answer(Unanswered message, Outcome outcome) {
@@ -267,16 +385,16 @@ final class Inbox {
         if (outcome.mayAcknowledge()) {
             if (client.isConnected()) {
                 client.acknowledge(publication.packetId, message.qos(), first, outcome.kept());
-                session.answered(publication, message.releaseFollows());
+                session.answered(publication.number, publication.packetId, message.releaseFollows());
             }
         } else if (first != null && first.forbidden()) {
-            end.accept(Disconnect.NOT_AUTHORIZED, first.reason());
+            connection.end(Disconnect.NOT_AUTHORIZED, first.reason());
         } else if (acknowledged && !resendAsked) {
             resendAsked = true;
             long delayMs = ThreadLocalRandom.current().nextLong(LEAST_RESEND_MS, 2 * LEAST_RESEND_MS);
             var _ = client.channel
                     .eventLoop()
-                    .schedule(() -> end.accept(Disconnect.SERVER_BUSY, ""), delayMs, TimeUnit.MILLISECONDS);
+                    .schedule(() -> connection.end(Disconnect.SERVER_BUSY, ""), delayMs, TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -2,6 +2,8 @@ package io.surety.server.mqtt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -33,6 +35,7 @@ import io.surety.api.Refusals;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +45,16 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     private record Session(Device device, ClientSession stored, Inbox inbox) {}
 
     private final MqttPort port;
+    private final Channel channel;
     private final Packets packets;
     private @Nullable Session session;
+    private @Nullable Future<?> silenceCheck;
+    private boolean paused;
     private boolean ended;
 
-    MqttConnection(MqttPort port, Packets packets) {
+    MqttConnection(MqttPort port, Channel channel, Packets packets) {
+        super(MqttMessage.class);
+        this.channel = channel;
         this.port = port;
         this.packets = packets;
     }
@@ -59,62 +67,74 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         }
         Throwable malformed = message.decoderResult().cause();
         if (session == null && malformed instanceof MqttUnacceptableProtocolVersionException) {
-            refuse(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+            refuse(MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
         } else if (session == null && malformed instanceof MqttIdentifierRejectedException) {
-            refuse(context, Device.badIdentifier((MqttConnectVariableHeader) message.variableHeader()));
+            refuse(Device.badIdentifier((MqttConnectVariableHeader) message.variableHeader()));
         } else if (malformed != null) {
-            reject(context, Disconnect.MALFORMED_PACKET, String.valueOf(malformed.getMessage()));
+            reject(Disconnect.MALFORMED_PACKET, String.valueOf(malformed.getMessage()));
         } else if (session != null) {
-            serve(context, session, message, packetBytes);
-            pace(context);
+            serve(session, message, packetBytes);
+            pace();
         } else if (message instanceof MqttConnectMessage connect) {
-            connect(context, connect);
+            connect(connect);
         } else {
-            end(context, Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
+            end(Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
         }
     }
 
-    private void connect(ChannelHandlerContext context, MqttConnectMessage connect) {
+    private void connect(MqttConnectMessage connect) {
         boolean version5 = Device.isVersion5(connect.variableHeader());
         byte[] password = connect.payload().passwordInBytes();
         MqttConnectReturnCode objection = Device.objectionTo(connect);
         if (objection != null) {
-            refuse(context, objection);
+            refuse(objection);
             return;
         }
         Device device;
         try {
             String token = password == null ? "" : new String(password, UTF_8);
-            device = new Device(context.channel(), connect, port.access.roleOf(token), port.access.holderOf(token));
+            device = new Device(channel, connect, port.access.roleOf(token), port.access.holderOf(token));
         } catch (SuretyException badToken) {
             port.refusals.countRequest(Refusals.NO_STREAM, badToken);
             refuse(
-                    context,
                     version5
                             ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
                             : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
             return;
         }
         long silenceMs = 1500L * connect.variableHeader().keepAliveTimeSeconds();
-        context.pipeline()
-                .replace(IdleStateHandler.class, null, new IdleStateHandler(silenceMs, 0, 0, TimeUnit.MILLISECONDS));
+        channel.pipeline().remove(IdleStateHandler.class);
+        if (silenceMs > 0) {
+            checkSilence(TimeUnit.MILLISECONDS.toNanos(silenceMs));
+        }
+        if (channel instanceof DeviceChannel socket) {
+            socket.readInto(packets);
+        }
         ClientSession stored = new ClientSession(port.publisher, device);
-        Session accepted = new Session(
-                device,
-                stored,
-                new Inbox(port, device, stored, (code, why) -> end(context, code, why), () -> pace(context)));
+        Session accepted = new Session(device, stored, new Inbox(packets.desk, device, stored, this));
         session = accepted;
         // Once welcomed, the client may connect again, and that connection must be the later one here too.
         port.devices.add(device);
         var _ = stored.begin().whenComplete((opened, thrown) -> {
             if (thrown != null) {
                 // With no CONNACK, since some libraries never try again after one that refuses.
-                reject(context, Disconnect.SERVER_BUSY, Failures.explain(thrown));
+                reject(Disconnect.SERVER_BUSY, Failures.explain(thrown));
             } else if (device.isConnected()) {
                 welcome(accepted, opened);
             }
-            pace(context);
+            pace();
         });
+    }
+
+    /** A client that waits for this node is not to blame for its silence. */
+    private void checkSilence(long allowedNs) {
+        long leftNs = packets.heardAtNs() + allowedNs - System.nanoTime();
+        if (leftNs <= 0 && unanswered() == 0 && !(session != null && session.inbox.turn.waits())) {
+            end(Disconnect.KEEP_ALIVE_TIMEOUT, "");
+        } else {
+            silenceCheck = channel.eventLoop()
+                    .schedule(() -> checkSilence(allowedNs), leftNs > 0 ? leftNs : allowedNs, TimeUnit.NANOSECONDS);
+        }
     }
 
     private void welcome(Session accepted, @Nullable Opened opened) {
@@ -131,13 +151,13 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         }
     }
 
-    private void refuse(ChannelHandlerContext context, MqttConnectReturnCode code) {
+    private void refuse(MqttConnectReturnCode code) {
         ended = true;
-        context.writeAndFlush(MqttMessageBuilders.connAck().returnCode(code).build())
+        channel.writeAndFlush(MqttMessageBuilders.connAck().returnCode(code).build())
                 .addListener(ChannelFutureListener.CLOSE);
     }
 
-    private void serve(ChannelHandlerContext context, Session current, MqttMessage message, int packetBytes) {
+    private void serve(Session current, MqttMessage message, int packetBytes) {
         Device client = current.device;
         if (!client.isConnected() && needsAnswer(message.fixedHeader())) {
             // It can get none, so it comes again, and must not take effect behind that resend.
@@ -146,14 +166,19 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         switch (message) {
             case MqttPublishMessage publish
             when publish.variableHeader().properties().getProperty(MqttProperties.TOPIC_ALIAS) != null ->
-                reject(context, Disconnect.TOPIC_ALIAS_INVALID, "this node allows no topic aliases");
+                reject(Disconnect.TOPIC_ALIAS_INVALID, "this node allows no topic aliases");
             case MqttSubscribeMessage subscribe
             when subscribe.payload().topicSubscriptions().isEmpty() ->
-                end(context, Disconnect.PROTOCOL_ERROR, "SUBSCRIBE needs a topic filter");
+                end(Disconnect.PROTOCOL_ERROR, "SUBSCRIBE needs a topic filter");
             case MqttUnsubscribeMessage unsubscribe
             when unsubscribe.payload().topics().isEmpty() ->
-                end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
-            case MqttPublishMessage publish -> current.inbox.add(publish, packetBytes);
+                end(Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
+            case MqttPublishMessage publish -> {
+                int packetId = Math.max(0, publish.variableHeader().packetId());
+                long envelope = Envelope.of(Envelope.flagsOf(publish.fixedHeader()), packetId, packetBytes);
+                byte[] payload = ByteBufUtil.getBytes(publish.payload());
+                publish(envelope, publish.variableHeader().topicName(), payload, 0, payload.length);
+            }
             case MqttSubscribeMessage subscribe -> {
                 subscribe(client, subscribe);
                 noteSubscriptions(current);
@@ -169,14 +194,26 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                         current.inbox.release(((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
                     case DISCONNECT -> {
                         ended = true;
-                        var _ = context.close();
+                        var _ = channel.close();
                     }
                     default ->
                         end(
-                                context,
                                 Disconnect.PROTOCOL_ERROR,
                                 "unexpected " + message.fixedHeader().messageType());
                 }
+            }
+        }
+    }
+
+    boolean isVersion5() {
+        return session != null && session.device.version5;
+    }
+
+    void publish(long envelope, String topic, byte[] payload, int from, int to) {
+        if (!ended && session != null && (Envelope.packetId(envelope) == 0 || session.device.isConnected())) {
+            session.inbox.add(envelope, topic, payload, from, to);
+            if (unanswered() > Device.MAX_UNANSWERED) {
+                pace();
             }
         }
     }
@@ -214,15 +251,41 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     /** A client with many messages unanswered, or that does not read its answers, is made to wait. */
-    private void pace(ChannelHandlerContext context) {
+    private void pace() {
         // Once its last answer has gone, a channel is never writable again.
         boolean backedUp = session == null
-                ? !context.channel().isWritable()
+                ? !channel.isWritable()
                 : session.device.isConnected()
-                        && (!context.channel().isWritable()
+                        && (!channel.isWritable()
                                 || session.device.holdsAnswers()
+                                || session.inbox.turn.waits()
                                 || session.inbox.owesManyCompletions());
-        context.channel().config().setAutoRead(unanswered() <= Device.MAX_UNANSWERED && !backedUp);
+        paused = unanswered() > Device.MAX_UNANSWERED || backedUp;
+        channel.config().setAutoRead(!paused);
+    }
+
+    /** Called when it may have less reason to wait. */
+    void resume() {
+        if (paused) {
+            pace();
+        }
+    }
+
+    /** Returns false if it cannot wait, since it is about to be closed. */
+    boolean waitForTurn() {
+        if (session == null || !session.device.isConnected()) {
+            return false;
+        }
+        packets.desk.turns.join(session.inbox.turn);
+        pace();
+        return true;
+    }
+
+    void takeTurn() {
+        pace();
+        if (!paused && channel instanceof DeviceChannel socket) {
+            socket.readNow();
+        }
     }
 
     private int unanswered() {
@@ -230,20 +293,20 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     /** Ends the connection over a packet that may have held readings. */
-    private void reject(ChannelHandlerContext context, Disconnect code, String why) {
-        reject(context, code, new SuretyException(ErrorCode.BAD_REQUEST, why));
+    private void reject(Disconnect code, String why) {
+        reject(code, new SuretyException(ErrorCode.BAD_REQUEST, why));
     }
 
-    private void reject(ChannelHandlerContext context, Disconnect code, SuretyException failure) {
+    private void reject(Disconnect code, SuretyException failure) {
         if (session != null && !ended) {
             port.refusals.countRequest(Refusals.NO_STREAM, failure);
         }
-        end(context, code, failure.detail());
+        end(code, failure.detail());
     }
 
-    private void end(ChannelHandlerContext context, Disconnect code, String why) {
+    void end(Disconnect code, String why) {
         if (session == null) {
-            var _ = context.close();
+            var _ = channel.close();
         } else if (!ended && code == Disconnect.SERVER_BUSY) {
             // The client is not at fault, so it is still read for what will not be sent again.
             session.device.disconnectGently(code, why);
@@ -256,25 +319,29 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        pace(context);
+        pace();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         ended = true;
+        if (silenceCheck != null) {
+            silenceCheck.cancel(false);
+        }
         if (session != null) {
             port.devices.remove(session.device);
+            packets.desk.turns.leave(session.inbox.turn);
             session.stored.close();
         }
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && unanswered() == 0) {
-            end(context, Disconnect.KEEP_ALIVE_TIMEOUT, "");
+        if (event instanceof IdleStateEvent) {
+            end(Disconnect.KEEP_ALIVE_TIMEOUT, "");
         } else if (event instanceof ChannelOutputShutdownEvent && session != null) {
             session.stored.close();
-            pace(context);
+            pace();
         }
     }
 
@@ -286,10 +353,10 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 case BAD_REQUEST -> Disconnect.MALFORMED_PACKET;
                 default -> Disconnect.SERVER_BUSY;
             };
-            reject(context, code, refusal);
+            reject(code, refusal);
         } else {
             Failures.logClosing(cause);
-            end(context, Disconnect.UNSPECIFIED_ERROR, "");
+            end(Disconnect.UNSPECIFIED_ERROR, "");
         }
     }
 }

@@ -4,22 +4,24 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.surety.api.Gateway;
 import io.surety.api.Refusals;
 import io.surety.server.access.Access;
 import io.surety.server.kept.Keeping;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** What a node's MQTT connections share. */
 public final class MqttPort {
     /** Small reads, so that little arrives after a connection is told to wait. */
-    private static final int MAX_READ_BYTES = 4096;
+    static final int MAX_READ_BYTES = 4096;
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
@@ -29,10 +31,21 @@ public final class MqttPort {
     final Refusals refusals;
     final Keeping keeping;
     final Devices devices = new Devices();
+    private final Map<EventLoop, Desk> desks = new ConcurrentHashMap<>();
+    private final long roomBytes;
 
-    /** Refused messages are compressed on a thread of their own, {@code keeping}, so that they hold up no readings. */
+    /**
+     * @param keeping compresses refused messages, on a thread of its own so that they hold up no readings
+     * @param roomBytes how much of the budget each loop's messages may take before its connections wait
+     */
     public MqttPort(
-            Gateway gateway, Merger merger, ScheduledExecutorService keeping, Access access, MemoryBudget budget) {
+            Gateway gateway,
+            Merger merger,
+            ScheduledExecutorService keeping,
+            Access access,
+            MemoryBudget budget,
+            long roomBytes) {
+        this.roomBytes = roomBytes;
         this.access = access;
         this.budget = budget;
         this.publisher = new Publisher(gateway, merger);
@@ -46,14 +59,12 @@ public final class MqttPort {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 512, MAX_READ_BYTES))
                 .setWriteBufferWaterMark(UNSENT_BYTES)
                 .setOption(ChannelOption.SO_KEEPALIVE, true);
-        Packets packets = new Packets(budget);
+        Packets packets = new Packets(
+                channel, desks.computeIfAbsent(channel.eventLoop(), loop -> new Desk(this, loop, roomBytes)));
         pipeline.addLast(
-                // A client with a backlog gets its acknowledgements in one write, so catching up is cheaper than
-                // keeping up.
-                new FlushConsolidationHandler(Device.MAX_UNANSWERED, true),
                 packets,
                 new MqttDecoder(Packets.MAX_FIXED_HEADER_BYTES + Packets.MAX_READ_BYTES, Device.MAX_ID_CHARS),
                 MqttEncoder.INSTANCE,
-                new MqttConnection(this, packets));
+                packets.connection);
     }
 }

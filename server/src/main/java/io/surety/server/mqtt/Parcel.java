@@ -38,6 +38,13 @@ final class Parcel {
     /** Before any clock's start. The cluster then says that the clock has not started, or that the row is late. */
     private static final long NO_TIME_MS = -(1L << 60);
 
+    /** A first attempt that was made in a {@link Round}. The verdicts mean nothing if it failed. */
+    record Attempt(
+            StreamsView.Stream stream,
+            Chunk chunk,
+            Verdicts verdicts,
+            @Nullable SuretyException failure) {}
+
     private final Publisher publisher;
     private final StreamsView.Stream stream;
     private final Verdicts.Builder settled = new Verdicts.Builder();
@@ -155,6 +162,17 @@ final class Parcel {
             visit.device().stampInTurn(attempts::stampAndSend, attempts.over);
         } else {
             attempts.send();
+        }
+        return attempts.over;
+    }
+
+    /** Like {@link #deliver}, after an attempt that has been made. */
+    CompletableFuture<Void> resume(Visit visit, Attempt first) {
+        Attempts attempts = new Attempts(visit);
+        if (first.failure == null) {
+            attempts.judged(first.chunk, first.verdicts);
+        } else {
+            attempts.failed(first.failure);
         }
         return attempts.over;
     }

@@ -15,7 +15,7 @@ final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
     final SessionGroups sessions;
-    private final Merger merger;
+    final Merger merger;
     private volatile Topics topics;
 
     Publisher(Gateway gateway, Merger merger) {
@@ -23,13 +23,13 @@ final class Publisher {
         this.gateway = gateway;
         this.merger = merger;
         this.currentStreams = new CurrentStreams(gateway);
-        this.topics = new Topics(gateway, gateway.streams());
+        this.topics = new Topics(gateway, gateway.streams(), null);
     }
 
     Topics topicsOf(StreamsView view) {
         Topics known = topics;
         if (known.version != view.version()) {
-            known = new Topics(gateway, view);
+            known = new Topics(gateway, view, known);
             topics = known;
         }
         return known;

@@ -11,6 +11,7 @@ import io.surety.server.text.MessageReader;
 import io.surety.server.text.MessageRows;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,16 +77,13 @@ final class Topics {
         }
 
         Destination destination(String[] levels, TextReader.@Nullable Format ownFormat) {
-            return new Destination(
-                    stream,
-                    levels,
-                    mappings.isEmpty()
-                            ? mappings
-                            : mappings.stream()
-                                    .filter(mapping -> mapping.matches(levels))
-                                    .filter(mapping -> ownFormat == null || mapping.namesFirstLevel())
-                                    .toList(),
-                    ownFormat);
+            List<MappedMessages> matching = new ArrayList<>(mappings.size());
+            for (MappedMessages mapping : mappings) {
+                if (mapping.matches(levels) && (ownFormat == null || mapping.namesFirstLevel())) {
+                    matching.add(mapping);
+                }
+            }
+            return new Destination(stream, levels, matching, ownFormat);
         }
     }
 
@@ -95,14 +93,23 @@ final class Topics {
     final boolean anyStamps;
 
     private final Gateway gateway;
-    private final Map<String, Mapped> streams = new LinkedHashMap<>();
+    private final Map<String, Mapped> streams;
     /** Asking for each message would load the node's main loop. */
     private final Map<Long, CompletableFuture<Merger.Target>> targets = new ConcurrentHashMap<>();
 
-    Topics(Gateway gateway, StreamsView view) {
+    Topics(Gateway gateway, StreamsView view, @Nullable Topics earlier) {
         this.gateway = gateway;
         version = view.version();
-        view.streams().forEach(stream -> streams.put(stream.name(), new Mapped(stream)));
+        List<StreamsView.Stream> all = view.streams();
+        // Most versions only move partitions.
+        if (earlier != null
+                && all.equals(
+                        earlier.streams.values().stream().map(Mapped::stream).toList())) {
+            streams = earlier.streams;
+        } else {
+            streams = new LinkedHashMap<>();
+            all.forEach(stream -> streams.put(stream.name(), new Mapped(stream)));
+        }
         anyStamps = streams.values().stream()
                 .flatMap(stream -> stream.mappings.stream())
                 .anyMatch(MappedMessages::arrivalTime);
@@ -112,6 +119,12 @@ final class Topics {
     static String streamNamedBy(String topic) {
         String[] levels = topic.split("/", -1);
         return ownFormat(levels) == null ? "" : levels[1];
+    }
+
+    /** Whether it is known to read every message as the other does. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean readsAs(Topics other) {
+        return streams == other.streams;
     }
 
     boolean has(StreamsView.Stream stream) {
@@ -127,10 +140,14 @@ final class Topics {
             Mapped named = streams.get(levels[1]);
             return named == null ? List.of() : List.of(named.destination(levels, format));
         }
-        return streams.values().stream()
-                .map(stream -> stream.destination(levels, null))
-                .filter(destination -> !destination.mappings.isEmpty())
-                .toList();
+        List<Destination> destinations = new ArrayList<>(1);
+        for (Mapped stream : streams.values()) {
+            Destination destination = stream.destination(levels, null);
+            if (!destination.mappings.isEmpty()) {
+                destinations.add(destination);
+            }
+        }
+        return destinations;
     }
 
     /**

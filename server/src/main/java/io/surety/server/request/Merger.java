@@ -11,6 +11,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
+import io.surety.protocol.merge.Sender;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.text.Chunk;
 import io.surety.server.watch.MeteredGateway;
@@ -103,8 +104,7 @@ public final class Merger {
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
-        boolean wasAhead = arrival.anyRowWasAhead(target.route().id(), chunk.readings());
-        enqueue(target, chunk.readings(), send, prompt, wasAhead ? arrival : null);
+        enqueue(target, chunk.readings(), send, prompt, arrival);
         return send.future.thenCompose(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
@@ -113,8 +113,14 @@ public final class Merger {
         });
     }
 
+    /** For rows that are answered a batch at a time, on the loop. They must not change until all are. It returns at once. */
+    public void save(Target target, ReadingBatch readings, Sender sender, boolean prompt, Arrival arrival) {
+        loop.execute(() -> enqueue(target, readings, sender, prompt, arrival));
+    }
+
     private synchronized void enqueue(
-            Target target, ReadingBatch readings, Send send, boolean prompt, @Nullable Arrival aheadAt) {
+            Target target, ReadingBatch readings, Sender send, boolean prompt, Arrival arrival) {
+        Arrival aheadAt = arrival.anyRowWasAhead(target.route().id(), readings) ? arrival : null;
         int maxRows = Frame.maxRows(readings.schema());
         @Nullable
         MergedBatch[] filling = new MergedBatch[target.route().partitions().size()];

@@ -1,20 +1,26 @@
 package io.surety.server.text;
 
+import io.surety.protocol.Spaces;
 import io.surety.query.manifest.TopicMapping;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.StringNode;
 
 /** Finds rows in a short JSON text by the pointers of a mapping. Thread-safe. */
 final class MappedJson {
     private static final Pattern INDEX_FIRST = Pattern.compile("/([0-9]+|\\*)(/.*)?", Pattern.DOTALL);
+    private static final List<String> INDEXES =
+            IntStream.range(0, 256).mapToObj(Integer::toString).toList();
 
     /**
      * A pointer, cut at the step with the star.
@@ -36,29 +42,29 @@ final class MappedJson {
                     JsonPointer.compile(text.substring(star + 1)));
         }
 
-        JsonNode find(JsonNode document, String each) {
-            JsonNode found = DeviceJson.at(document, before);
-            return stem == null
-                    ? found
-                    : DeviceJson.at(DeviceJson.at(found, JsonPointer.empty().appendProperty(stem + each)), after);
+        int find(DeviceJson json, int document, String each) {
+            int found = json.at(document, before);
+            return stem == null ? found : json.at(json.at(found, stem.isEmpty() ? each : stem.concat(each)), after);
         }
 
         boolean startsWithStar() {
             return "".equals(stem) && before.matches();
         }
 
-        /** What the star can stand for. */
-        Stream<String> each(JsonNode document) {
-            JsonNode found = DeviceJson.at(document, before);
-            if (DeviceJson.flawOf(found) != null) {
-                return Stream.of("0");
-            }
+        /** Adds what the star can stand for. */
+        void addEach(DeviceJson json, int document, Collection<String> each) {
+            int found = json.at(document, before);
             String start = String.valueOf(stem);
-            return found.isArray()
-                    ? IntStream.range(0, found.size()).mapToObj(Integer::toString)
-                    : found.propertyNames().stream()
-                            .filter(name -> name.startsWith(start))
-                            .map(name -> name.substring(start.length()));
+            if (json.flawOf(found) != null) {
+                each.add("0");
+            }
+            for (int index = 0; index < json.size(found); index++) {
+                if (json.isArray(found)) {
+                    each.add(index < INDEXES.size() ? INDEXES.get(index) : Integer.toString(index));
+                } else if (json.nameOf(json.child(found, index)).startsWith(start)) {
+                    each.add(json.nameOf(json.child(found, index)).substring(start.length()));
+                }
+            }
         }
     }
 
@@ -68,19 +74,24 @@ final class MappedJson {
     /**
      * A row that is yet to be read.
      *
+     * @param mapping that which reads it, if any
      * @param item the index of its item, in an array at the top
      * @param each what the star stands for
      */
-    record Row(int item, JsonNode document, String each) {}
+    record Row(@Nullable MappedMessages mapping, int item, int document, String each) {}
 
+    private final MappedMessages owner;
     private final List<Field> fields = new ArrayList<>();
     private final List<Path> conditions;
+    /** One for each place that has a star. */
     private final List<Path> starred;
+
     private final List<Path> paths;
     private final boolean indexesTop;
 
     /** @param columns the stream's, with null for those that the payload does not fill */
-    MappedJson(TopicMapping mapping, List<@Nullable String> columns) {
+    MappedJson(MappedMessages owner, TopicMapping mapping, List<@Nullable String> columns) {
+        this.owner = owner;
         for (int column = 0; column < columns.size(); column++) {
             String name = columns.get(column);
             String pointer = name == null ? null : mapping.json().get(name);
@@ -94,7 +105,10 @@ final class MappedJson {
         conditions = mapping.when().stream().map(Path::of).toList();
         paths = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
                 .toList();
-        starred = paths.stream().filter(path -> path.stem != null).toList();
+        Set<List<Object>> stars = new HashSet<>();
+        starred = paths.stream()
+                .filter(path -> path.stem != null && stars.add(List.of(path.before, path.stem)))
+                .toList();
         // An array has no named members, so beside a name, digits are a name too.
         indexesTop = mapping.json().values().stream().anyMatch(INDEX_FIRST.asMatchPredicate())
                 && paths.stream().map(Path::text).allMatch(INDEX_FIRST.asMatchPredicate());
@@ -104,110 +118,167 @@ final class MappedJson {
         return !conditions.isEmpty();
     }
 
-    /** Gives the rows that this mapping reads from the items that are not taken yet, and marks those items. */
-    List<Row> take(JsonNode document, List<JsonNode> items, BitSet taken) {
-        if (document.isArray() && indexesTop) {
-            return takeByIndex(document, taken);
-        }
+    /**
+     * The rows of a document, in order. Each item goes to the first mapping that reads it. Anything but an array is its own one item.
+     *
+     * @param withOthers whether an item that none reads is a row too
+     */
+    static List<Row> rowsOf(DeviceJson json, int document, List<MappedMessages> mappings, boolean withOthers) {
+        BitSet taken = new BitSet();
         List<Row> rows = new ArrayList<>();
-        for (int item = taken.nextClearBit(0); item < items.size(); item = taken.nextClearBit(item + 1)) {
-            List<String> found = rowsOf(items.get(item)).toList();
-            for (String each : found) {
-                rows.add(new Row(item, items.get(item), each));
+        for (int index = 0; index < mappings.size() && !mappings.get(index).readsCsv(); index++) {
+            mappings.get(index).json().take(json, document, taken, rows);
+        }
+        for (int item = 0; withOthers && item < itemCount(json, document); item++) {
+            if (!taken.get(item)) {
+                rows.add(new Row(null, item, item(json, document, item), ""));
             }
-            taken.set(item, !found.isEmpty() || !hasConditions());
+        }
+        if (json.isArray(document)) {
+            rows.sort(Comparator.comparingInt(Row::item));
         }
         return rows;
+    }
+
+    private static int itemCount(DeviceJson json, int document) {
+        return json.isArray(document) ? json.size(document) : 1;
+    }
+
+    private static int item(DeviceJson json, int document, int index) {
+        return json.isArray(document) ? json.child(document, index) : document;
+    }
+
+    /** Adds the rows that this mapping reads from the items that are not taken yet, and marks those items. */
+    private void take(DeviceJson json, int document, BitSet taken, List<Row> rows) {
+        if (json.isArray(document) && indexesTop) {
+            takeByIndex(json, document, taken, rows);
+            return;
+        }
+        for (int index = taken.nextClearBit(0);
+                index < itemCount(json, document);
+                index = taken.nextClearBit(index + 1)) {
+            int item = item(json, document, index);
+            Collection<String> found = starsOf(json, item);
+            for (String each : found) {
+                rows.add(new Row(owner, index, item, each));
+            }
+            taken.set(index, !found.isEmpty() || !hasConditions());
+        }
     }
 
     /** A leading star takes the items that give rows, and those that they read. With none, the items are one row's fields. */
-    private List<Row> takeByIndex(JsonNode array, BitSet taken) {
+    private void takeByIndex(DeviceJson json, int array, BitSet taken, List<Row> rows) {
+        int items = json.size(array);
         BitSet named = new BitSet();
-        paths.stream()
-                .mapToInt(path -> path.before.getMatchingIndex())
-                .filter(array::has)
-                .forEach(named::set);
-        boolean byItem = paths.stream().anyMatch(Path::startsWithStar);
-        if (!byItem && (named.intersects(taken) || (!array.isEmpty() && taken.cardinality() == array.size()))) {
-            return List.of();
+        boolean byItem = false;
+        for (Path path : paths) {
+            byItem |= path.startsWithStar();
+            if (json.child(array, path.before.getMatchingIndex()) != DeviceJson.MISSING) {
+                named.set(path.before.getMatchingIndex());
+            }
         }
-        List<Row> rows = rowsOf(array)
-                .map(each -> new Row(byItem ? itemOf(each, array) : 0, array, each))
-                .filter(row -> !(byItem && taken.get(row.item)))
-                .toList();
-        if (!rows.isEmpty() || !hasConditions()) {
+        if (!byItem && (named.intersects(taken) || (items > 0 && taken.cardinality() == items))) {
+            return;
+        }
+        int earlier = rows.size();
+        for (String each : starsOf(json, array)) {
+            // Another star may have found what is no index of the array. Such a row comes last.
+            int index = byItem ? DeviceJson.indexOf(each) : 0;
+            int item = index >= 0 && index < items ? index : items;
+            if (!(byItem && taken.get(item))) {
+                rows.add(new Row(owner, item, array, each));
+                named.set(item);
+            }
+        }
+        if (rows.size() > earlier || !hasConditions()) {
             taken.or(named);
-            rows.forEach(row -> taken.set(row.item));
-            taken.set(0, byItem ? 0 : array.size());
+            taken.set(0, byItem ? 0 : items);
         }
-        return rows;
-    }
-
-    /** Another star may have found what is no index of the array. Such a row comes last. */
-    private static int itemOf(String each, JsonNode array) {
-        int index = JsonPointer.empty().appendProperty(each).getMatchingIndex();
-        return array.has(index) ? index : array.size();
-    }
-
-    void read(Row row, RowBuilder rows) {
-        rows.begin(rows.rows() + 1L);
-        fields.forEach(field -> fill(rows, field, row.document, row.each));
-        rows.end();
     }
 
     /** What the star stands for in each row. */
-    private Stream<String> rowsOf(JsonNode document) {
-        List<String> each =
-                starred.stream().flatMap(path -> path.each(document)).distinct().toList();
-        if (starred.isEmpty()) {
-            each = List.of("");
-        } else if (each.isEmpty() && !starred.stream().allMatch(path -> mayGiveNoRows(document.at(path.before)))) {
-            // The row is read all the same, to be refused for what it lacks.
-            each = List.of("0");
+    private Collection<String> starsOf(DeviceJson json, int document) {
+        Collection<String> each = starred.size() > 1 ? new LinkedHashSet<>() : new ArrayList<>();
+        boolean mayBeNone = !starred.isEmpty();
+        for (Path path : starred) {
+            path.addEach(json, document, each);
+            mayBeNone &= mayGiveNoRows(json, json.at(document, path.before));
         }
-        return each.stream().filter(one -> conditions.stream().noneMatch(path -> isAbsent(path.find(document, one))));
+        if (each.isEmpty() && !mayBeNone) {
+            // With a star the row is read all the same, to be refused for what it lacks.
+            each.add(starred.isEmpty() ? "" : "0");
+        }
+        for (Path condition : conditions) {
+            each.removeIf(one -> json.isAbsent(condition.find(json, document, one)));
+        }
+        return each;
     }
 
     /** With no rows, a mapping with conditions passes the object on. One without answers for it, whatever it holds. */
-    private boolean mayGiveNoRows(JsonNode underStar) {
-        return underStar.isContainer() && (hasConditions() || underStar.isEmpty());
+    private boolean mayGiveNoRows(DeviceJson json, int underStar) {
+        return (json.isArray(underStar) || json.isObject(underStar)) && (hasConditions() || json.size(underStar) == 0);
     }
 
-    private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {
-        if (field.path == null) {
-            fill(rows, field.column, "", StringNode.valueOf(each));
-        } else {
-            fill(rows, field.column, field.path.text, field.path.find(document, each));
+    /** Takes a row's text for a column. */
+    interface Cells {
+        /** Returns whether it could be read. */
+        boolean set(int column, char[] text, int from, int to);
+    }
+
+    /** Returns false at the first value that is missing or cannot be read. */
+    boolean readIfWhole(DeviceJson json, Row row, Cells cells) {
+        for (Field field : fields) {
+            int value = field.path == null ? DeviceJson.MISSING : field.path.find(json, row.document, row.each);
+            boolean read = field.path == null
+                    ? cells.set(field.column, starText(row), 0, starText(row).length)
+                    : json.isText(value) && cells.set(field.column, json.chars(), json.from(value), json.to(value));
+            if (!read) {
+                return false;
+            }
         }
+        return true;
+    }
+
+    void read(DeviceJson json, Row row, RowBuilder rows) {
+        rows.begin(rows.rows() + 1L);
+        for (Field field : fields) {
+            if (field.path == null) {
+                rows.set(field.column, starText(row), 0, starText(row).length);
+            } else {
+                fill(json, rows, field.column, field.path.text, field.path.find(json, row.document, row.each));
+            }
+        }
+        rows.end();
+    }
+
+    private static char[] starText(Row row) {
+        return Spaces.strip(row.each).toCharArray();
     }
 
     /** Fills a row from an object in the stream's own format. */
-    static void fillByNames(RowBuilder rows, JsonNode object) {
-        object.forEachEntry((name, value) -> {
-            if (rows.column(name) != RowBuilder.IGNORED) {
-                fill(rows, rows.column(name), "its value", value);
+    static void fillByNames(DeviceJson json, RowBuilder rows, int object) {
+        for (int index = 0; index < json.size(object); index++) {
+            int member = json.child(object, index);
+            int column = rows.column(json.nameOf(member));
+            if (column != RowBuilder.IGNORED) {
+                fill(json, rows, column, "its value", member);
             } else {
                 rows.passOverField();
             }
-        });
-    }
-
-    private static void fill(RowBuilder rows, int column, String source, JsonNode value) {
-        if (value.isString()) {
-            char[] text = value.asString().toCharArray();
-            int from = RowBuilder.skipSpaces(text, 0, text.length);
-            rows.set(column, text, from, RowBuilder.trimSpaces(text, from, text.length));
-        } else if (value.isNull() && rows.mayBeNull(column)) {
-            rows.setNull(column);
-        } else if (DeviceJson.flawOf(value) != null) {
-            rows.refuse(column, source + " " + DeviceJson.flawOf(value));
-        } else {
-            rows.refuse(
-                    column, source + (isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));
         }
     }
 
-    private static boolean isAbsent(JsonNode value) {
-        return value.isMissingNode() || value.isNull();
+    private static void fill(DeviceJson json, RowBuilder rows, int column, String source, int value) {
+        if (json.isText(value)) {
+            rows.set(column, json.chars(), json.from(value), json.to(value));
+        } else if (json.isNull(value) && rows.mayBeNull(column)) {
+            rows.setNull(column);
+        } else if (json.flawOf(value) != null) {
+            rows.refuse(column, source + " " + json.flawOf(value));
+        } else {
+            rows.refuse(
+                    column,
+                    source + (json.isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));
+        }
     }
 }

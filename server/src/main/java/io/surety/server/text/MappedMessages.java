@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.Column;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.TopicMapping;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads messages by one of a stream's mappings. Thread-safe. */
@@ -19,6 +21,9 @@ public final class MappedMessages {
     private final List<String> filter;
     private final Map<String, Integer> levelOfColumn = new HashMap<>();
     private final MappedJson json;
+
+    /** Those that the payload does not fill. */
+    final int[] suppliedColumns;
 
     public MappedMessages(TopicMapping mapping, StreamSchema schema) {
         this.mapping = mapping;
@@ -38,7 +43,10 @@ public final class MappedMessages {
                     || (mapping.arrivalTime() && inPayload.size() == schema.timeColumn());
             inPayload.add(supplied ? null : column.name());
         }
-        json = new MappedJson(mapping, inPayload);
+        suppliedColumns = IntStream.range(0, inPayload.size())
+                .filter(column -> inPayload.get(column) == null)
+                .toArray();
+        json = new MappedJson(this, mapping, inPayload);
     }
 
     /** As MQTT matches a filter, so that a first level that starts with $ is matched only by name. */
@@ -79,6 +87,10 @@ public final class MappedMessages {
         return !mapping.csv().isEmpty();
     }
 
+    List<String> csvFields() {
+        return mapping.csv();
+    }
+
     MappedJson json() {
         return json;
     }
@@ -90,6 +102,23 @@ public final class MappedMessages {
 
     RowBuilder newRows(String[] topic) {
         return new RowBuilder(schema, options(topic), 0);
+    }
+
+    /** Sets the columns that the topic and the mapping itself fill. Returns false if one cannot be read. */
+    boolean supply(String[] topic, MappedJson.Cells cells) {
+        for (int column : suppliedColumns) {
+            String name = schema.columns().get(column).name();
+            Integer level = levelOfColumn.get(name);
+            String value = level != null ? topic[level] : mapping.set().get(name);
+            if (value == null || Decoding.mayHaveLostBytes(value)) {
+                return false;
+            }
+            char[] text = Spaces.strip(value).toCharArray();
+            if (!cells.set(column, text, 0, text.length)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private TextOptions options(String[] topic) {

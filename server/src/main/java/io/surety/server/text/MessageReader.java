@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +15,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Reads one message for one stream. Each of its JSON objects goes to the first mapping that fits, or else to the format that the topic names. */
 public final class MessageReader {
     /** The rows that are read in one way, and the place of each among those of the whole message. */
     private record Part(RowBuilder rows, List<Integer> places) {}
 
-    /** A row, and the mapping that reads it, if any. */
-    private record Found(@Nullable MappedMessages mapping, MappedJson.Row row) {}
-
+    private final DeviceJson json = new DeviceJson();
     private final StreamSchema schema;
     private final List<MappedMessages> forJson;
     private final @Nullable MappedMessages forCsv;
@@ -58,15 +54,17 @@ public final class MessageReader {
         // Another reader would pass over the mappings, and could find other values in it.
         boolean meantAsJson = !forJson.isEmpty()
                 && (opensAsJson(payload) || (forCsv == null && ownFormat == TextReader.Format.NDJSON));
-        List<JsonNode> documents = List.of();
+        int documents = DeviceJson.MISSING;
         try {
-            documents = forJson.isEmpty() ? documents : DeviceJson.parse(payload);
+            documents = forJson.isEmpty() ? documents : json.parse(payload, 0, payload.length);
         } catch (SuretyException notJson) {
             if (jsonTakesAll || meantAsJson) {
                 throw notJson;
             }
         }
-        documents.forEach(document -> readDocument(document, maxRows));
+        for (int index = 0; index < json.size(documents); index++) {
+            readDocument(json.child(documents, index), maxRows);
+        }
         if (!parts.isEmpty() || jsonTakesAll) {
             return new MessageRows(joinParts(), needTime);
         } else if (forCsv != null && !meantAsJson) {
@@ -97,38 +95,27 @@ public final class MessageReader {
         return text.startsWith("{") || text.startsWith("[");
     }
 
-    /** Each item goes to the first mapping that reads it. Anything but an array is its own one item. */
-    private void readDocument(JsonNode document, int maxRows) {
-        List<JsonNode> items = document.isArray() ? document.valueStream().toList() : List.of(document);
-        BitSet taken = new BitSet();
-        List<Found> found = new ArrayList<>();
-        for (MappedMessages mapping : forJson) {
-            mapping.json().take(document, items, taken).forEach(row -> found.add(new Found(mapping, row)));
-        }
+    private void readDocument(int document, int maxRows) {
         // On a device's topic the rest are statuses. On the stream's own, everything gets a verdict.
-        for (int item = 0; ownFormat != null && item < items.size(); item++) {
-            if (!taken.get(item)) {
-                found.add(new Found(null, new MappedJson.Row(item, items.get(item), "")));
-            }
-        }
-        found.sort(Comparator.comparingInt(each -> each.row.item()));
-        for (Found each : found.subList(0, Math.min(found.size(), maxRows - rows))) {
-            if (each.mapping == null) {
-                addUnmapped(each.row.document());
+        List<MappedJson.Row> found = MappedJson.rowsOf(json, document, forJson, ownFormat != null);
+        for (MappedJson.Row row : found.subList(0, Math.min(found.size(), maxRows - rows))) {
+            MappedMessages mapping = row.mapping();
+            if (mapping == null) {
+                addUnmapped(row.document());
             } else {
-                add(each.mapping, each.row);
+                add(mapping, row);
             }
         }
     }
 
     private void add(MappedMessages mapping, MappedJson.Row row) {
         Part part = parts.computeIfAbsent(mapping, _ -> new Part(mapping.newRows(topic), new ArrayList<>()));
-        mapping.json().read(row, part.rows);
+        mapping.json().read(json, row, part.rows);
         needTime.set(rows, mapping.arrivalTime());
         part.places.add(rows++);
     }
 
-    private void addUnmapped(JsonNode item) {
+    private void addUnmapped(int item) {
         if (unmapped == null) {
             unmapped = new Part(new RowBuilder(schema, TextOptions.DEFAULTS, 0), new ArrayList<>());
         }
@@ -136,8 +123,8 @@ public final class MessageReader {
         unmapped.rows.begin(rows);
         if (ownFormat == TextReader.Format.CSV) {
             unmapped.rows.refuseRow("the row is JSON that fits no mapping, on a topic for CSV", "");
-        } else if (item.isObject()) {
-            MappedJson.fillByNames(unmapped.rows, item);
+        } else if (json.isObject(item)) {
+            MappedJson.fillByNames(json, unmapped.rows, item);
         } else {
             unmapped.rows.refuseRow("the row is not a JSON object", "");
         }
