@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.kernels.IntKernels;
+import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -8,6 +9,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.block.HashKeyTable;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A batch as the log holds it: the leader has put ids in place of the keys that it knows, so followers neither receive
@@ -42,18 +44,13 @@ final class NumberedBatch {
         ReadingBatch batch = sent.readings();
         int rows = batch.size();
         reserve(rows);
-        strangers.truncate(0);
+
         for (int from = 0; from < rows; from += HashKeyTable.LOOKUP_ROWS) {
             int count = Math.min(HashKeyTable.LOOKUP_ROWS, rows - from);
             keys.findAll(batch, from, count, ids);
             keys.keepActive(ids, from, count, activeAfter);
-            for (int row = from; row < from + count; row++) {
-                if (ids[row] == HashKeyTable.ABSENT) {
-                    strangerRows[strangers.size()] = row;
-                    strangers.addRow(batch, row);
-                }
-            }
         }
+        listStrangers(batch);
         ByteWriter out = new ByteWriter(64 + sent.valueBytes() + rows / 2);
         out.putSigned(activeAfter).putVarint(rows).putVarint(strangers.size());
         PackedLongs.write(out, strangerRows, 0, strangers.size());
@@ -66,6 +63,17 @@ final class NumberedBatch {
             }
         }
         return out.toBytes();
+    }
+
+    private void listStrangers(ReadingBatch batch) {
+        strangers.truncate(0);
+        long[] marks = new long[Marks.wordsOf(batch.size())];
+        var _ = IntKernels.best().markBetween(ids, batch.size(), HashKeyTable.ABSENT, HashKeyTable.ABSENT, marks);
+        BitSet rows = BitSet.valueOf(marks);
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            strangerRows[strangers.size()] = row;
+            strangers.addRow(batch, row);
+        }
     }
 
     /** Takes in what {@link #encode} wrote, and says whether its ids still hold. If not, it must not be used. */

@@ -168,6 +168,9 @@ public final class HashKeyTable implements KeyTable {
 
     /** Among ids[from, from + count), replaces by ABSENT those whose keys have no reading past a slide. */
     public void keepActive(int[] ids, int from, int count, long slide) {
+        if (slide < oldestNewest) {
+            return;
+        }
         long firstMs = BlockColumns.startMs(slide + 1);
         for (int row = from; row < from + count; row++) {
             if (ids[row] != ABSENT && newestMs[ids[row]] < firstMs) {
