@@ -62,6 +62,12 @@ final class RunCursor {
         }
     }
 
+    /** Brings its place to the cache. For many cursors in a row the misses overlap, as those of {@link #find} do not. The answer is only to be stored, which keeps the compiler from dropping the loads. */
+    int fetch() {
+        int place = Math.min(at, values.length - 1);
+        return entries[place] + (int) values[place] + places.idBits();
+    }
+
     boolean isIn(Run other) {
         return run.equals(other);
     }

@@ -12,17 +12,19 @@ import java.util.Queue;
  * its answer never depends on the index. The window must stay as it is until a search is done.
  */
 public final class Search {
+    private static final int FETCHED_CURSORS = 64;
     private static final int WORK_PER_RUN = 50;
     private static final int WORK_PER_ENTRY = 2;
     private static final int RECENT_ENTRIES_PER_WORK = 8;
 
-    private record Lookup(Layer layer, RunCursor cursor, long low, long high) {}
+    private record Lookup(Period period, Layer layer, RunCursor cursor, long low, long high) {}
 
     private final IndexReader reader;
     private final WindowReadings window;
     private final Finds finds;
     private final Queue<Lookup> lookups = new ArrayDeque<>();
     private final Entries scanned = new Entries();
+    private final int[] fetched = new int[1];
     private ValueSet unindexed = ValueSet.of(0, -1);
     private Bookmark bookmark = Bookmark.after(0);
     private long low;
@@ -57,15 +59,13 @@ public final class Search {
         List<PeriodView> views = reader.views();
         while (!slice.isOver()) {
             if (!lookups.isEmpty()) {
-                look(lookups.remove(), views.get(nextView - 1));
+                look(lookups.remove());
                 slice.spend(WORK_PER_RUN);
             } else if (!unindexed.isEmpty()) {
                 scan(views.get(nextView - 1).period, slice);
             } else if (nextView == views.size()) {
                 return true;
-            } else if (beginAsBefore(views.get(nextView))) {
-                nextView++;
-            } else if (views.get(nextView).period.load(slice)) {
+            } else if (!beginAsBefore(views) && views.get(nextView).period.load(slice)) {
                 begin(views.get(nextView), slice);
                 nextView++;
             }
@@ -81,13 +81,23 @@ public final class Search {
         return count;
     }
 
-    /** Says whether the layer that last served a period will do again. */
-    private boolean beginAsBefore(PeriodView view) {
-        PeriodView.Cover cover = low > high ? null : view.coverOf(low, high, reader.losses());
-        for (int run = 0; cover != null && run < cover.cursors().size(); run++) {
-            lookups.add(new Lookup(cover.layer(), cover.cursors().get(run), low, high));
+    /** Begins a few periods whose last layers will do again, and says whether there was any. */
+    private boolean beginAsBefore(List<PeriodView> views) {
+        int first = nextView;
+        for (; low <= high && nextView < views.size() && lookups.size() < FETCHED_CURSORS; nextView++) {
+            PeriodView view = views.get(nextView);
+            PeriodView.Cover cover = view.coverOf(low, high, reader.losses());
+            if (cover == null) {
+                break;
+            }
+            for (RunCursor cursor : cover.cursors()) {
+                lookups.add(new Lookup(view.period, cover.layer(), cursor, low, high));
+            }
         }
-        return cover != null;
+        for (Lookup lookup : lookups) {
+            fetched[0] += lookup.cursor.fetch();
+        }
+        return nextView > first;
     }
 
     private void begin(PeriodView view, Slice slice) {
@@ -100,7 +110,7 @@ public final class Search {
                 slice.spend(layer.findRecent(range, finds, reader.workspace()) / RECENT_ENTRIES_PER_WORK);
                 for (Run run : layer.runs) {
                     if (run.overlaps(range.low(), range.high())) {
-                        lookups.add(new Lookup(layer, view.cursorOf(run), range.low(), range.high()));
+                        lookups.add(new Lookup(period, layer, view.cursorOf(run), range.low(), range.high()));
                     }
                 }
             }
@@ -118,11 +128,11 @@ public final class Search {
         bookmark = Bookmark.after(period.startIn(window));
     }
 
-    private void look(Lookup lookup, PeriodView view) {
+    private void look(Lookup lookup) {
         try {
             lookup.cursor.find(lookup.low, lookup.high, upwards, finds, reader.workspace());
         } catch (DamagedIndexException damage) {
-            view.period.drop(lookup.layer, damage);
+            lookup.period.drop(lookup.layer, damage);
             throw damage;
         }
     }
