@@ -14,7 +14,7 @@ final class CountBranch extends CountNode {
 
     CountBranch(long base, int bits) {
         super(base, bits);
-        childBits = Math.max(MAX_DENSE_BITS, bits - MAX_FAN_OUT_BITS);
+        childBits = Math.max(PAGE_BITS, bits - MAX_FAN_OUT_BITS);
         children = new CountNode[1 << (bits - childBits)];
     }
 

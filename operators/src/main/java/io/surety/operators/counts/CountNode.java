@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
  * the form that suits how many of them occur, so memory follows the distinct values, up and down.
  */
 abstract sealed class CountNode permits SortedLeaf, DenseLeaf, PlaneLeaf, CountBranch {
-    static final int MAX_DENSE_BITS = 12;
+    /** A branch's children are at least this wide, and a checkpoint's leaves at most. */
+    static final int PAGE_BITS = 12;
+
+    private static final int WIDEST_DENSE_BITS = 16;
     private static final int MAX_SORTED_PAIRS = 256;
 
     static final int OBJECT_BYTES = 56;
@@ -33,7 +36,11 @@ abstract sealed class CountNode permits SortedLeaf, DenseLeaf, PlaneLeaf, CountB
     final @Nullable CountNode update(Pairs pairs, int from, int to, int sign) {
         CountNode node = this;
         if (sign > 0 && this instanceof SortedLeaf && distinct + (to - from) > sortedLimit()) {
-            node = copyTo(bits <= MAX_DENSE_BITS ? new DenseLeaf(base, bits) : new CountBranch(base, bits));
+            node = copyTo(bits <= PAGE_BITS ? new DenseLeaf(base, bits) : new CountBranch(base, bits));
+        } else if (sign > 0 && this instanceof CountBranch && bits <= WIDEST_DENSE_BITS && distinct > denseLimit()) {
+            node = copyTo(new DenseLeaf(base, bits));
+        } else if (this instanceof DenseLeaf && bits > PAGE_BITS && distinct < denseLimit() / 2) {
+            node = copyTo(new CountBranch(base, bits));
         }
         node.apply(pairs, from, to, sign);
         return node.shrunk();
@@ -57,7 +64,12 @@ abstract sealed class CountNode permits SortedLeaf, DenseLeaf, PlaneLeaf, CountB
     }
 
     private int sortedLimit() {
-        return (int) Math.min(MAX_SORTED_PAIRS, 1L << bits >> 4);
+        return (int) Math.min(MAX_SORTED_PAIRS, denseLimit());
+    }
+
+    /** More values than this are worth a counter for every one that could occur. */
+    final long denseLimit() {
+        return 1L << bits >> 4;
     }
 
     private <T extends CountNode> T copyTo(T empty) {

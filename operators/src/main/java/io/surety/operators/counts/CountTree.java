@@ -44,7 +44,7 @@ final class CountTree {
             } else {
                 scratch.size = 0;
                 slide.appendPairsTo(scratch);
-                boolean dense = root != null && root.distinct > 1L << root.bits >> 4;
+                boolean dense = root != null && root.distinct > root.denseLimit();
                 work += SPARSE_WORK + (long) scratch.size * (dense ? 1 : SPARSE_WORK);
                 change(slide.bucket(), node -> node.update(scratch, 0, scratch.size, sign));
             }
@@ -126,7 +126,7 @@ final class CountTree {
     }
 
     private static void readLeaf(ByteReader in, int kind, Pairs into) {
-        int length = in.getCount(1 << CountNode.MAX_DENSE_BITS);
+        int length = in.getCount(1 << CountNode.PAGE_BITS);
         into.size = 0;
         switch (kind) {
             case SORTED_LEAF -> into.appendFrom(in, length);

@@ -27,4 +27,14 @@ record CountsHeader(long count, WideSum sum, long failures, long pairs) {
         sum.write(out);
         out.putVarint(failures).putVarint(pairs);
     }
+
+    /** Whole counts, given their sections at [from, to). */
+    byte[] before(byte[] sections, int from, int to) {
+        ByteWriter header = new ByteWriter(MAX_BYTES + 10);
+        write(header);
+        return new ByteWriter(Math.addExact(header.size(), to - from))
+                .putRaw(header.reserve(0), 0, header.size())
+                .putRaw(sections, from, to - from)
+                .finish();
+    }
 }

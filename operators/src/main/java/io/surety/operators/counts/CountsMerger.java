@@ -10,6 +10,7 @@ final class CountsMerger {
     private final Pairs pairs = new Pairs();
     private final Planes sum = new Planes();
     private final Planes term = new Planes();
+    private final WideSum ofValues = new WideSum();
 
     CountsMerger(List<byte[]> inputs) {
         readers = new CountsReader[inputs.size()];
@@ -53,12 +54,23 @@ final class CountsMerger {
     }
 
     private void addPlanes(int bucket, int[] sources, int found) {
-        readers[sources[0]].readPlanes(sum, pairs);
-        for (int i = 1; i < found; i++) {
-            readers[sources[i]].readPlanes(term, pairs);
-            sum.add(term, 1);
+        long readings = 0;
+        ofValues.clear();
+        for (int i = 0; i < found; i++) {
+            CountsReader reader = readers[sources[i]];
+            readings += reader.readings();
+            reader.addValuesTo(ofValues);
+            reader.readPlanes(i == 0 ? sum : term, pairs);
+            if (i > 0) {
+                sum.add(term, 1);
+            }
         }
-        writer.write(bucket, sum, sum.pairs());
+        int size = sum.pairs();
+        if (Planes.suit(bucket, size, sum.depth())) {
+            writer.write(bucket, sum, size, readings, ofValues);
+        } else {
+            writer.write(bucket, sum, size);
+        }
     }
 
     private void addPairs(int bucket, int[] sources, int found) {

@@ -43,12 +43,17 @@ final class CountsReader {
         return readings;
     }
 
+    /** Past the last section, where that ends. */
+    int sectionStart() {
+        return sectionStart;
+    }
+
     void advance() {
+        sectionStart = in.skip(0);
         if (in.remaining() == 0) {
             bucket = Buckets.COUNT;
             return;
         }
-        sectionStart = in.skip(0);
         bucket = in.getCount(Buckets.COUNT - 1);
         pairs = in.getCount(Integer.MAX_VALUE);
         readings = in.getVarint();
@@ -105,6 +110,10 @@ final class CountsReader {
     /** Copies the section's bytes, and adds its values to a sum. */
     void copySectionTo(ByteWriter out, WideSum sum) {
         out.putRaw(in.array(), sectionStart, payloadStart + payloadLength - sectionStart);
+        addValuesTo(sum);
+    }
+
+    void addValuesTo(WideSum sum) {
         ByteReader payload = payload();
         if (pairs >= Pairs.LEAST_PACKED) {
             sum.addFrom(payload);

@@ -24,7 +24,13 @@ final class CountsWriter {
     private long failures;
 
     CountsWriter(int expectedBytes) {
-        sections = new ByteWriter(expectedBytes);
+        this(new ByteWriter(expectedBytes));
+    }
+
+    /** The buffer is overwritten. */
+    CountsWriter(ByteWriter buffer) {
+        sections = buffer;
+        sections.resize(0);
     }
 
     void addFailures(long more) {
@@ -46,7 +52,7 @@ final class CountsWriter {
         } else {
             pairs.drainTo(payload);
         }
-        endSection(bucket, size, readings);
+        endSection(bucket, size, readings, bucketSum);
     }
 
     /** Writes the same bytes as their pairs would give, of which there are so many. */
@@ -60,16 +66,21 @@ final class CountsWriter {
         bucketSum.clear();
         bucketSum.addProduct(Buckets.lowest(bucket), readings);
         bucketSum.addProduct(planes.offsetSum(), 1);
-        payload.resize(0);
-        bucketSum.write(payload);
-        planes.write(payload.putByte(PLANES));
-        endSection(bucket, size, readings);
+        write(bucket, planes, size, readings, bucketSum);
     }
 
-    private void endSection(int bucket, int size, long readings) {
+    /** The same for planes that {@link Planes#suit}, and whose totals are known. */
+    void write(int bucket, Planes planes, int size, long readings, WideSum ofValues) {
+        payload.resize(0);
+        ofValues.write(payload);
+        planes.write(payload.putByte(PLANES));
+        endSection(bucket, size, readings, ofValues);
+    }
+
+    private void endSection(int bucket, int size, long readings, WideSum ofValues) {
         sections.putVarint(bucket).putVarint(size).putVarint(readings).putVarint(payload.size());
         sections.putRaw(payload.reserve(0), 0, payload.size());
-        sum.add(bucketSum);
+        sum.add(ofValues);
         count = Math.addExact(count, readings);
         pairCount += size;
     }
@@ -107,11 +118,6 @@ final class CountsWriter {
     }
 
     byte[] toBytes() {
-        ByteWriter header = new ByteWriter(CountsHeader.MAX_BYTES + 10);
-        new CountsHeader(count, sum, failures, pairCount).write(header);
-        byte[] bytes = new byte[Math.addExact(header.size(), sections.size())];
-        System.arraycopy(header.reserve(0), 0, bytes, 0, header.size());
-        System.arraycopy(sections.reserve(0), 0, bytes, header.size(), sections.size());
-        return bytes;
+        return new CountsHeader(count, sum, failures, pairCount).before(sections.reserve(0), 0, sections.size());
     }
 }

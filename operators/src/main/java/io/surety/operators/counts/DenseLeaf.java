@@ -7,41 +7,50 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A counter for every value. Nearly all of a large fleet's updates land here, and their cost is cache misses, so the
- * counters have 16 bits until one of them needs more.
+ * A counter for every value. Their cost is cache misses, so a counter has 16 bits, with its higher ones kept apart, and a leaf
+ * is wide enough for many misses to overlap.
  */
 final class DenseLeaf extends CountNode {
-    private char[] narrow;
-    private long @Nullable [] wide;
+    private static final int PAGE = 1 << PAGE_BITS;
+
+    private final char[] lows;
+
+    // For each page of counters.
+    private final long[] @Nullable [] highs;
+    private final long[] totals;
+
+    private long highBytes;
 
     DenseLeaf(long base, int bits) {
         super(base, bits);
-        narrow = new char[1 << bits];
+        lows = new char[1 << bits];
+        totals = new long[Math.ceilDiv(lows.length, PAGE)];
+        highs = new long[totals.length][];
     }
 
+    /** A value counts twice in {@link #distinct} while both its parts are not 0. */
     @Override
     void apply(Pairs pairs, int from, int to, int sign) {
-        int next = wide == null ? applyWhileNarrow(pairs, from, to, sign) : from;
-        if (next < to) {
-            applyWide(widen(), pairs, next, to, sign);
+        for (int i = applyToLows(pairs, from, to, sign); i < to; i = applyToLows(pairs, i + 1, to, sign)) {
+            carry((int) (pairs.offsets[i] - base), pairs.counts[i] * sign);
         }
     }
 
-    /** Returns the index of the first pair whose result does not fit, or {@code to}. */
-    private int applyWhileNarrow(Pairs pairs, int from, int to, int sign) {
-        char[] counts = narrow;
+    /** Returns the index of the first pair that would carry or borrow, or {@code to}. */
+    private int applyToLows(Pairs pairs, int from, int to, int sign) {
         long changed = 0;
         long appeared = 0;
         int i = from;
         for (; i < to; i++) {
             int slot = (int) (pairs.offsets[i] - base);
             long change = pairs.counts[i] * sign;
-            long before = counts[slot];
+            long before = lows[slot];
             long after = before + change;
             if (after >>> Character.SIZE != 0) {
                 break;
             }
-            counts[slot] = (char) after;
+            lows[slot] = (char) after;
+            totals[slot >>> PAGE_BITS] += change;
             changed += change;
             appeared += isZero(before) - isZero(after);
         }
@@ -50,18 +59,27 @@ final class DenseLeaf extends CountNode {
         return i;
     }
 
-    private void applyWide(long[] counts, Pairs pairs, int from, int to, int sign) {
-        for (int i = from; i < to; i++) {
-            int slot = (int) (pairs.offsets[i] - base);
-            long change = pairs.counts[i] * sign;
-            long after = counts[slot] + change;
-            if (after < 0) {
-                throw negativeCount();
-            }
-            total += change;
-            distinct += isZero(counts[slot]) - isZero(after);
-            counts[slot] = after;
+    private void carry(int slot, long change) {
+        long before = count(slot);
+        long after = before + change;
+        if (after < 0) {
+            throw negativeCount();
         }
+        long[] page = highs[slot / PAGE];
+        if (page == null) {
+            page = new long[Math.min(PAGE, lows.length)];
+            highs[slot / PAGE] = page;
+            highBytes += HeapSize.of(page);
+        }
+        lows[slot] = (char) after;
+        page[slot % PAGE] = after >>> Character.SIZE;
+        totals[slot / PAGE] += change;
+        total += change;
+        distinct += emptyParts(before) - emptyParts(after);
+    }
+
+    private static long emptyParts(long count) {
+        return isZero(count & Character.MAX_VALUE) + isZero(count >>> Character.SIZE);
     }
 
     /** 1 or 0, with no branch to mispredict. */
@@ -69,39 +87,34 @@ final class DenseLeaf extends CountNode {
         return (count - 1) >>> 63;
     }
 
-    private long[] widen() {
-        if (wide == null) {
-            long[] counts = new long[narrow.length];
-            Arrays.setAll(counts, slot -> narrow[slot]);
-            narrow = new char[0];
-            wide = counts;
-        }
-        return wide;
-    }
-
     @Override
     public long heapBytes() {
-        return OBJECT_BYTES + HeapSize.ofArray(1L << bits, wide == null ? Character.BYTES : Long.BYTES);
+        return OBJECT_BYTES + HeapSize.ofArray(1L << bits, Character.BYTES) + 2 * HeapSize.of(totals) + highBytes;
     }
 
     private long count(int slot) {
-        return wide == null ? narrow[slot] : wide[slot];
+        long[] page = highs[slot >>> PAGE_BITS];
+        return lows[slot] + (page == null ? 0 : page[slot & (PAGE - 1)] << Character.SIZE);
     }
 
     @Override
     long offsetAtRank(long rank) {
+        long left = rank;
         int slot = 0;
-        for (long seen = count(0); seen < rank; seen += count(slot)) {
-            slot++;
+        for (; left > totals[slot / PAGE]; slot += PAGE) {
+            left -= totals[slot / PAGE];
+        }
+        for (; left > count(slot); slot++) {
+            left -= count(slot);
         }
         return base + slot;
     }
 
     @Override
     long countAtMost(long offset) {
-        int end = (int) (offset - base) + 1;
-        long count = 0;
-        for (int slot = 0; slot < end; slot++) {
+        int last = (int) (offset - base);
+        long count = Arrays.stream(totals, 0, last / PAGE).sum();
+        for (int slot = last & -PAGE; slot <= last; slot++) {
             count += count(slot);
         }
         return count;
@@ -109,7 +122,7 @@ final class DenseLeaf extends CountNode {
 
     @Override
     void appendTo(Pairs pairs) {
-        for (int slot = 0; slot < 1 << bits; slot++) {
+        for (int slot = 0; slot < lows.length; slot++) {
             if (count(slot) != 0) {
                 pairs.append(base + slot, count(slot));
             }
@@ -118,13 +131,15 @@ final class DenseLeaf extends CountNode {
 
     @Override
     void write(ByteWriter out, Pairs scratch) {
-        int width = 1 << bits;
+        int width = Math.min(PAGE, lows.length);
         scratch.size = 0;
         scratch.reserve(width);
-        for (int slot = 0; slot < width; slot++) {
-            scratch.counts[slot] = count(slot);
+        for (int first = 0; first < lows.length; first += width) {
+            for (int slot = 0; slot < width; slot++) {
+                scratch.counts[slot] = count(first + slot);
+            }
+            out.putByte(CountTree.DENSE_LEAF).putVarint(width).putVarint(base + first);
+            PackedLongs.writePlain(out, scratch.counts, 0, width);
         }
-        out.putByte(CountTree.DENSE_LEAF).putVarint(width).putVarint(base);
-        PackedLongs.writePlain(out, scratch.counts, 0, width);
     }
 }

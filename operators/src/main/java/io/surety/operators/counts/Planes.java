@@ -24,12 +24,6 @@ final class Planes {
 
     private static final int OBJECT_BYTES = 32;
 
-    /** For each bit of a place within a word, the places that have it. */
-    private static final long[] PLACES_WITH_BIT = {
-        0xAAAAAAAAAAAAAAAAL, 0xCCCCCCCCCCCCCCCCL, 0xF0F0F0F0F0F0F0F0L,
-        0xFF00FF00FF00FF00L, 0xFFFF0000FFFF0000L, 0xFFFFFFFF00000000L
-    };
-
     /** Plane after plane. */
     private long[] bits = LongArrays.EMPTY_ARRAY;
 
@@ -169,16 +163,19 @@ final class Planes {
 
     /** Of each count times its offset. It cannot overflow at a depth that {@link #suit}s. */
     long offsetSum() {
+        int wordBits = Integer.numberOfTrailingZeros(words);
         long sum = 0;
-        for (int plane = 0; plane < depth; plane++) {
-            long wordSum = 0;
-            for (int word = 0; word < words; word++) {
-                wordSum += (long) word * Long.bitCount(bits[plane * words + word]);
-            }
-            sum += (wordSum * Long.SIZE) << plane;
-        }
-        for (int bit = 0; bit < PLACES_WITH_BIT.length; bit++) {
-            sum += countIn(0, words, PLACES_WITH_BIT[bit]) << bit;
+        for (int i = 0; i < depth * words; i++) {
+            long word = bits[i];
+            // Each mask has the places with one bit of an offset.
+            int offsets = Long.bitCount(word & 0xAAAAAAAAAAAAAAAAL)
+                    + 2 * Long.bitCount(word & 0xCCCCCCCCCCCCCCCCL)
+                    + 4 * Long.bitCount(word & 0xF0F0F0F0F0F0F0F0L)
+                    + 8 * Long.bitCount(word & 0xFF00FF00FF00FF00L)
+                    + 16 * Long.bitCount(word & 0xFFFF0000FFFF0000L)
+                    + 32 * Long.bitCount(word >>> Integer.SIZE)
+                    + Long.SIZE * (i & (words - 1)) * Long.bitCount(word);
+            sum += (long) offsets << (i >>> wordBits);
         }
         return sum;
     }

@@ -1,5 +1,6 @@
 package io.surety.operators.counts;
 
+import io.surety.protocol.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Counts ascending values, which may come in pieces, into one slide's counts. */
@@ -12,8 +13,8 @@ final class RunCounter {
     private int bucket;
     private long lastValue = Long.MIN_VALUE;
 
-    RunCounter(int expectedValues, long failures) {
-        writer = new CountsWriter(64 + expectedValues);
+    RunCounter(ByteWriter buffer, long failures) {
+        writer = new CountsWriter(buffer);
         writer.addFailures(failures);
     }
 

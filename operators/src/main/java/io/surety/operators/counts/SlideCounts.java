@@ -5,6 +5,7 @@ import io.surety.operators.expression.Vector;
 import io.surety.platform.Buffers;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.Measure;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.KeyTable;
@@ -71,7 +72,7 @@ public final class SlideCounts {
 
     /** Counts the first {@code size} values, which are in ascending order. */
     public static byte @Nullable [] ofSorted(long[] values, int size, long failures) {
-        RunCounter counter = new RunCounter(size, failures);
+        RunCounter counter = new RunCounter(new ByteWriter(64 + size), failures);
         counter.add(values, 0, size);
         return counter.finish();
     }
@@ -82,14 +83,20 @@ public final class SlideCounts {
             return counts;
         }
         CountsReader reader = new CountsReader(counts);
-        CountsWriter writer = new CountsWriter(Math.min(counts.length, 4096));
-        if (range.fromBucket() == 0) {
-            writer.addFailures(reader.header().failures());
+        reader.advanceTo(range.fromBucket());
+        int start = reader.sectionStart();
+        WideSum sum = new WideSum();
+        long count = 0;
+        long pairs = 0;
+        for (; reader.bucket() < range.toBucket(); reader.advance()) {
+            reader.addValuesTo(sum);
+            count += reader.readings();
+            pairs += reader.pairs();
         }
-        for (reader.advanceTo(range.fromBucket()); reader.bucket() < range.toBucket(); reader.advance()) {
-            writer.copy(reader);
-        }
-        return writer.isEmpty() ? null : writer.toBytes();
+        long failures = range.fromBucket() == 0 ? reader.header().failures() : 0;
+        return count == 0 && failures == 0
+                ? null
+                : new CountsHeader(count, sum, failures, pairs).before(counts, start, reader.sectionStart());
     }
 
     /** The sum of one or more slides' counts. */

@@ -3,6 +3,7 @@ package io.surety.operators.counts;
 import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
 import io.surety.kernels.Marks;
+import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -30,6 +31,8 @@ final class ValueCounter {
     private final IntArrayList carries = new IntArrayList();
 
     private final Planes planes = new Planes();
+    private final Pairs pairs = new Pairs();
+    private ByteWriter sections = new ByteWriter();
     private long[] marks = LongArrays.EMPTY_ARRAY;
     private int[] small = IntArrays.EMPTY_ARRAY;
     private long[] others = LongArrays.EMPTY_ARRAY;
@@ -111,20 +114,21 @@ final class ValueCounter {
     byte @Nullable [] finish(long failures) {
         sortOthers();
         int negatives = Pairs.firstAboveNearby(others, -1, 0, otherCount);
-        RunCounter counts = new RunCounter(otherCount + limit / COUNTERS_A_VALUE / 2, failures);
+        RunCounter counts = new RunCounter(sections, failures);
         counts.add(others, 0, negatives);
         drainCounters(counts);
         counts.add(others, negatives, otherCount);
         if (others.length + spare.length > 2 * MOST_KEPT_OTHERS) {
             others = LongArrays.EMPTY_ARRAY;
             spare = others;
+            sections = new ByteWriter();
         }
         return counts.finish();
     }
 
     private void drainCounters(RunCounter counts) {
         Arrays.sort(carries.elements(), 0, carries.size());
-        Pairs pairs = new Pairs();
+        pairs.size = 0;
         int carry = 0;
         for (int bucket = Buckets.of(0); bucket < Buckets.of(limit); bucket++) {
             int lowest = (int) Buckets.lowest(bucket);
@@ -141,6 +145,7 @@ final class ValueCounter {
             listMarked(lowest, size, pairs);
             if (lowest == 0 && zeros > 0) {
                 pairs.counts[0] = zeros + (pairs.size == 0 ? 0 : pairs.counts[0]);
+                pairs.offsets[0] = 0;
                 pairs.size = 1;
             }
             for (; carry < carries.size() && carries.getInt(carry) < lowest + width; carry++) {

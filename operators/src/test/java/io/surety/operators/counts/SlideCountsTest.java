@@ -9,6 +9,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
@@ -86,7 +87,7 @@ class SlideCountsTest {
         for (int seed = 0; seed < 30; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             long[] values = mix.sorted(random, 1 + random.nextInt(3000), 9);
-            RunCounter counter = new RunCounter(0, 0);
+            RunCounter counter = new RunCounter(new ByteWriter(), 0);
             for (int from = 0, to; from < values.length; from = to) {
                 to = Math.min(values.length, from + random.nextInt(2 << random.nextInt(9)));
                 counter.add(values, from, to);

@@ -160,6 +160,13 @@ final class Entries {
         }
     }
 
+    /** Both are empty. */
+    void takeIfRoomier(Entries other) {
+        if (other.lows.length > lows.length) {
+            swapArrays(other);
+        }
+    }
+
     private void swapArrays(Entries other) {
         int[] ownLows = lows;
         int[] ownPlaces = places;

@@ -17,6 +17,7 @@ public final class IndexReader {
     private final ValueIndex index;
     private final WindowReadings window;
     private final List<PeriodView> views = new ArrayList<>();
+    private long cursorBytes;
 
     IndexReader(ValueIndex index, WindowReadings window) {
         this.index = index;
@@ -46,12 +47,16 @@ public final class IndexReader {
     public boolean extend(long pivot, Aim aim, Slice slice) {
         // The newest go first, since they will be of use for longest.
         for (PeriodView view : views().reversed()) {
+            if (view.isSettled(pivot, aim, index.losses())) {
+                continue;
+            }
             Period period = view.period;
             if (!period.load(slice)
                     || period.readNext(window, slice)
                     || (view.review(pivot, aim, window) && period.readNext(window, slice))) {
                 return true;
             }
+            view.settle(window);
         }
         return false;
     }
@@ -75,11 +80,11 @@ public final class IndexReader {
     }
 
     public long heapBytes() {
-        long bytes = index.sharedBytes();
-        for (PeriodView view : views) {
-            bytes += view.heapBytes();
-        }
-        return bytes;
+        return index.sharedBytes() + cursorBytes;
+    }
+
+    int losses() {
+        return index.losses();
     }
 
     /** Where the index's runs lie. They are not copied. */
@@ -109,12 +114,12 @@ public final class IndexReader {
     List<PeriodView> views() {
         boolean changed = false;
         while (!views.isEmpty() && views.getFirst().period.through <= window.after()) {
-            views.removeFirst();
+            cursorBytes -= views.removeFirst().heapBytes();
             changed = true;
         }
         long listed = views.isEmpty() ? window.after() : views.getLast().period.through;
         for (long slide = window.nextBlock(listed); slide <= window.through(); slide = window.nextBlock(listed)) {
-            views.add(new PeriodView(index.periodOf(slide)));
+            views.add(new PeriodView(index.periodOf(slide), bytes -> cursorBytes += bytes));
             listed = views.getLast().period.through;
         }
         if (changed) {

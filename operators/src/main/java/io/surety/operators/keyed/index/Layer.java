@@ -29,6 +29,7 @@ final class Layer {
         int written = recent.size() >= runEntries || !places.fit(slide, idLimit) ? flush(file, workspace) : 0;
         if (recent.size() == 0) {
             places = Places.from(slide, idLimit);
+            recent.takeIfRoomier(workspace.idle);
         }
         for (ValueSet.Range range : values.ranges()) {
             recent.add(readings, range, (int) places.startOf(slide), workspace);
@@ -39,6 +40,7 @@ final class Layer {
     /** Once no more will be added. Returns how many entries it wrote. */
     int finish(IndexFile file, Workspace workspace) {
         int written = flush(file, workspace);
+        workspace.idle.takeIfRoomier(recent);
         recent = new Entries();
         return written;
     }

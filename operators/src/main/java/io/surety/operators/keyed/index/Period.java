@@ -34,7 +34,7 @@ final class Period {
     private final List<Layer> layers = new ArrayList<>();
     private Sample sample = new Sample();
     private Bookmark sampled;
-    private int losses;
+    private long heapBytes;
     private boolean loaded = true;
 
     Period(long after, long through, IndexFile file, ValueIndex index) {
@@ -49,9 +49,9 @@ final class Period {
         return sample;
     }
 
-    /** Rises whenever a layer is dropped. */
+    /** Rises whenever a layer of any period is dropped. */
     int losses() {
-        return losses;
+        return index.losses();
     }
 
     long startIn(WindowReadings window) {
@@ -92,7 +92,7 @@ final class Period {
     void drop(Layer layer, DamagedIndexException damage) {
         if (layers.remove(layer)) {
             LOG.info("{}, so that part of the index will be made again", damage.getMessage());
-            losses++;
+            index.lostLayer();
         }
     }
 
@@ -141,7 +141,7 @@ final class Period {
         if (!fed.isEmpty() && file.freeBytes() < LEAST_FREE_BYTES) {
             layers.removeAll(fed);
             fed.clear();
-            losses++;
+            index.lostLayer();
         }
         return new Feeding() {
             @Override
@@ -169,6 +169,7 @@ final class Period {
                 if (sampling && isOver()) {
                     sample.finish();
                 }
+                weigh();
             }
         };
     }
@@ -191,12 +192,18 @@ final class Period {
         return layer.after <= start && start <= layer.bookmark.through();
     }
 
+    /** As of its last growth. */
     long heapBytes() {
+        return heapBytes;
+    }
+
+    private void weigh() {
         long bytes = sample.heapBytes();
         for (Layer layer : layers) {
             bytes += layer.heapBytes();
         }
-        return bytes;
+        index.periodGrew(bytes - heapBytes);
+        heapBytes = bytes;
     }
 
     boolean isOver() {
@@ -227,5 +234,6 @@ final class Period {
                 loaded = false;
             }
         }
+        weigh();
     }
 }

@@ -32,6 +32,9 @@ final class RunCursor {
             findInPage(low, high, finds);
             return;
         }
+        if (!run.overlaps(low, high)) {
+            return;
+        }
         int first = run.pageOf(low);
         int last = high == Long.MAX_VALUE ? run.address().pages() - 1 : run.pageOf(high + 1);
         if (page == first) {

@@ -49,7 +49,7 @@ final class Sample {
     }
 
     long heapBytes() {
-        return HeapSize.of(values) + HeapSize.ofArray(ranking.size(), Long.BYTES);
+        return HeapSize.of(values) + HeapSize.ofArray(Math.max(size, ranking.size()), Long.BYTES);
     }
 
     /** Scattered within the stride, since keys come in order and may have a pattern. */

@@ -16,16 +16,17 @@ public final class Search {
     private static final int WORK_PER_ENTRY = 2;
     private static final int RECENT_ENTRIES_PER_WORK = 8;
 
-    private record Lookup(Layer layer, Run run, ValueSet.Range range) {}
+    private record Lookup(Layer layer, RunCursor cursor, long low, long high) {}
 
     private final IndexReader reader;
     private final WindowReadings window;
     private final Finds finds;
     private final Queue<Lookup> lookups = new ArrayDeque<>();
     private final Entries scanned = new Entries();
-    private ValueSet wanted = ValueSet.of(0, -1);
-    private ValueSet unindexed = wanted;
+    private ValueSet unindexed = ValueSet.of(0, -1);
     private Bookmark bookmark = Bookmark.after(0);
+    private long low;
+    private long high;
     private boolean upwards;
     private int nextView;
     private long stretchesRead;
@@ -38,7 +39,8 @@ public final class Search {
 
     /** If it is rising, the next search will start near {@code high}, and not near {@code low} */
     public void start(long low, long high, boolean rising) {
-        wanted = ValueSet.of(low, high);
+        this.low = low;
+        this.high = high;
         unindexed = ValueSet.of(0, -1);
         upwards = rising;
         nextView = 0;
@@ -61,8 +63,10 @@ public final class Search {
                 scan(views.get(nextView - 1).period, slice);
             } else if (nextView == views.size()) {
                 return true;
+            } else if (beginAsBefore(views.get(nextView))) {
+                nextView++;
             } else if (views.get(nextView).period.load(slice)) {
-                begin(views.get(nextView).period, slice);
+                begin(views.get(nextView), slice);
                 nextView++;
             }
             slice.spend(WORK_PER_ENTRY * finds.takeWork());
@@ -77,8 +81,18 @@ public final class Search {
         return count;
     }
 
-    private void begin(Period period, Slice slice) {
-        ValueSet rest = wanted;
+    /** Says whether the layer that last served a period will do again. */
+    private boolean beginAsBefore(PeriodView view) {
+        PeriodView.Cover cover = low > high ? null : view.coverOf(low, high, reader.losses());
+        for (int run = 0; cover != null && run < cover.cursors().size(); run++) {
+            lookups.add(new Lookup(cover.layer(), cover.cursors().get(run), low, high));
+        }
+        return cover != null;
+    }
+
+    private void begin(PeriodView view, Slice slice) {
+        Period period = view.period;
+        ValueSet rest = ValueSet.of(low, high);
         for (Layer layer : period.wholeLayers(window)) {
             ValueSet outside = rest.minus(layer.values);
             for (ValueSet.Range range : rest.minus(outside).ranges()) {
@@ -86,11 +100,19 @@ public final class Search {
                 slice.spend(layer.findRecent(range, finds, reader.workspace()) / RECENT_ENTRIES_PER_WORK);
                 for (Run run : layer.runs) {
                     if (run.overlaps(range.low(), range.high())) {
-                        lookups.add(new Lookup(layer, run, range));
+                        lookups.add(new Lookup(layer, view.cursorOf(run), range.low(), range.high()));
                     }
                 }
             }
             rest = outside;
+            for (ValueSet.Range held : layer.values.ranges()) {
+                if (held.low() <= low
+                        && low <= high
+                        && high <= held.high()
+                        && layer.bookmark.through() == period.through) {
+                    view.cover(layer, held);
+                }
+            }
         }
         unindexed = rest;
         bookmark = Bookmark.after(period.startIn(window));
@@ -98,7 +120,7 @@ public final class Search {
 
     private void look(Lookup lookup, PeriodView view) {
         try {
-            view.cursorOf(lookup.run).find(lookup.range.low(), lookup.range.high(), upwards, finds, reader.workspace());
+            lookup.cursor.find(lookup.low, lookup.high, upwards, finds, reader.workspace());
         } catch (DamagedIndexException damage) {
             view.period.drop(lookup.layer, damage);
             throw damage;

@@ -26,6 +26,9 @@ final class ValueIndex {
     private final Map<Long, Period> periods = new TreeMap<>();
     private final Map<String, IndexFile> files = new TreeMap<>();
     private final List<IndexReader> readers = new ArrayList<>();
+    private long periodBytes;
+    private int losses;
+    private Set<String> lastUsed = Set.of();
 
     ValueIndex(Disk disk, String directory, long windowSeconds, int runEntries) {
         this.disk = disk;
@@ -45,6 +48,7 @@ final class ValueIndex {
             files.values().forEach(IndexFile::close);
             files.clear();
             periods.clear();
+            periodBytes = 0;
             workspace = new Workspace();
         }
     }
@@ -67,13 +71,15 @@ final class ValueIndex {
                 .removeIf(period -> readers.stream()
                         .noneMatch(reader ->
                                 period.through > reader.after() && period.after < reader.after() + windowSeconds));
+        periodBytes = periods.values().stream().mapToLong(Period::heapBytes).sum();
         Set<String> used = new TreeSet<>();
         for (IndexReader reader : readers) {
             for (long file = fileOf(reader.after() + 1); file <= fileOf(reader.after() + windowSeconds); file++) {
                 used.add(Long.toString(file));
             }
         }
-        Set<String> unused = new TreeSet<>(disk.list(directory));
+        Set<String> unused = new TreeSet<>(used.equals(lastUsed) ? List.of() : disk.list(directory));
+        lastUsed = used;
         unused.addAll(files.keySet());
         unused.removeAll(used);
         for (String name : unused) {
@@ -87,11 +93,20 @@ final class ValueIndex {
 
     /** Each reader's share of the heap. */
     long sharedBytes() {
-        long bytes = workspace.heapBytes();
-        for (Period period : periods.values()) {
-            bytes += period.heapBytes();
-        }
-        return bytes / Math.max(1, readers.size());
+        return (workspace.heapBytes() + periodBytes) / Math.max(1, readers.size());
+    }
+
+    void periodGrew(long bytes) {
+        periodBytes += bytes;
+    }
+
+    /** Rises whenever a layer is dropped. */
+    int losses() {
+        return losses;
+    }
+
+    void lostLayer() {
+        losses++;
     }
 
     void write(ByteWriter out) {

@@ -13,6 +13,10 @@ import java.util.Arrays;
 final class Workspace {
     final int[] page = new int[Run.PAGE + IntKernels.SPARE];
     final Entries spare = new Entries();
+
+    /** A finished layer's arrays, for the next. */
+    final Entries idle = new Entries();
+
     final ByteWriter writer = new ByteWriter();
     final TileColumn codec = new TileColumn();
     private long[] marks = {};
@@ -38,6 +42,7 @@ final class Workspace {
     long heapBytes() {
         return HeapSize.of(page)
                 + spare.heapBytes()
+                + idle.heapBytes()
                 + HeapSize.of(writer.reserve(0))
                 + HeapSize.of(marks)
                 + HeapSize.of(counters);

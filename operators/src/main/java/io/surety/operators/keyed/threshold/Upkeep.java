@@ -106,7 +106,8 @@ final class Upkeep {
         ranking = index.ranking();
         RungPlan plan = RungPlan.of(ranking, pivot, window.through() <= leapsThrough, rungs.values());
         rungs.keep(plan.rungs());
-        aim = plan.aim();
+        // The same object is quicker to compare.
+        aim = aim.equals(plan.aim()) ? aim : plan.aim();
         nextPlanAt = window.through()
                 + Math.max(LEAST_SLIDES_BETWEEN_PLANS, (window.through() - window.after()) / PLANS_PER_WINDOW);
     }
