@@ -415,14 +415,11 @@ final class Judge {
         long sureToFit =
                 Math.max(0, cursor.mostOpenReadings - takenRoom()) / (store.isPlacing() ? mostWeightOfTile : 1);
         int most = (int) Math.min(Math.min(end - from, sureToFit), Math.min(cursor.room, ownRoomIn(cursor)));
-        int to = store.keys().noteWhileNewest(batch, from, from + most, slide, numbered.ids());
-        if (to > from) {
-            int listedBefore = cursor.readings.listedRows();
-            long bytesBefore = cursor.readings.placedBytes();
-            cursor.readings.addAll(batch, from, to, numbered.ids());
-            cursor.room -= to - from;
-            weighGrowth(cursor.readings, listedBefore, bytesBefore);
-        }
+        int listedBefore = cursor.readings.listedRows();
+        long bytesBefore = cursor.readings.placedBytes();
+        int to = cursor.readings.addWhileNew(batch, from, from + most, numbered.ids(), store.keys());
+        cursor.room -= to - from;
+        weighGrowth(cursor.readings, listedBefore, bytesBefore);
         return to - 1;
     }
 

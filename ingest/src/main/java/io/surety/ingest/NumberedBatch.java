@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.kernels.IntKernels;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -23,8 +24,9 @@ final class NumberedBatch {
     private final ReadingBatch readings;
     private final ReadingBatch strangers;
     private final boolean[] isKey;
+    private final IdSteps steps = new IdSteps();
     private int[] ids = {};
-    private long[] steps = {};
+
     private long[] strangerRows = {};
     private boolean keysFilled;
 
@@ -40,26 +42,22 @@ final class NumberedBatch {
         ReadingBatch batch = sent.readings();
         int rows = batch.size();
         reserve(rows);
+        strangers.truncate(0);
         for (int from = 0; from < rows; from += HashKeyTable.LOOKUP_ROWS) {
             int count = Math.min(HashKeyTable.LOOKUP_ROWS, rows - from);
             keys.findAll(batch, from, count, ids);
             keys.keepActive(ids, from, count, activeAfter);
-        }
-        strangers.truncate(0);
-        for (int row = 0, expected = 0; row < rows; row++, expected++) {
-            if (ids[row] == HashKeyTable.ABSENT) {
-                strangerRows[strangers.size()] = row;
-                strangers.addRow(batch, row);
-                steps[row] = 0;
-            } else {
-                steps[row] = (long) ids[row] - expected;
-                expected = ids[row];
+            for (int row = from; row < from + count; row++) {
+                if (ids[row] == HashKeyTable.ABSENT) {
+                    strangerRows[strangers.size()] = row;
+                    strangers.addRow(batch, row);
+                }
             }
         }
-        ByteWriter out = new ByteWriter(64 + sent.byteCount() / 2);
+        ByteWriter out = new ByteWriter(64 + sent.valueBytes() + rows / 2);
         out.putSigned(activeAfter).putVarint(rows).putVarint(strangers.size());
         PackedLongs.write(out, strangerRows, 0, strangers.size());
-        PackedLongs.write(out, steps, 0, rows);
+        steps.write(out, ids, rows);
         for (int column = 0; column < isKey.length; column++) {
             if (isKey[column]) {
                 strangers.writeColumn(out, column);
@@ -82,11 +80,7 @@ final class NumberedBatch {
         readings.resize(rows);
         reserve(rows);
         PackedLongs.read(in, strangerRows, 0, strangers.size());
-        PackedLongs.read(in, steps, 0, rows);
-        for (int row = 0, id = -1; row < rows; row++) {
-            id += (int) steps[row] + 1;
-            ids[row] = id;
-        }
+        steps.read(in, ids, rows);
         for (int column = 0; column < isKey.length; column++) {
             (isKey[column] ? strangers : readings).readColumn(in, column);
         }
@@ -144,10 +138,9 @@ final class NumberedBatch {
     }
 
     private void reserve(int rows) {
-        if (rows > ids.length) {
-            int capacity = Math.max(rows, Math.min(ReadingBatch.MAX_ROWS, 2 * ids.length));
-            ids = Arrays.copyOf(ids, capacity);
-            steps = Arrays.copyOf(steps, capacity);
+        if (rows > strangerRows.length) {
+            int capacity = Math.max(rows, Math.min(ReadingBatch.MAX_ROWS, 2 * strangerRows.length));
+            ids = Arrays.copyOf(ids, capacity + IntKernels.SPARE);
             strangerRows = Arrays.copyOf(strangerRows, capacity);
         }
     }

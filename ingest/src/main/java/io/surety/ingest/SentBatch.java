@@ -27,8 +27,13 @@ final class SentBatch {
         return readings;
     }
 
-    int byteCount() {
-        return bytes.length;
+    /** Those of the columns that are not keys. */
+    int valueBytes() {
+        int count = bytes.length;
+        for (int column : readings.schema().keyColumns()) {
+            count -= columnStarts[column + 1] - columnStarts[column];
+        }
+        return count;
     }
 
     /** Writes the sender's own bytes, which spares encoding them again. */

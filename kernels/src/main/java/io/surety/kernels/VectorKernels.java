@@ -151,7 +151,16 @@ final class VectorKernels extends Kernels {
                         .allTrue()) {
             i += INTS.length();
         }
-        return super.endOfConsecutive(ids, i, to);
+        // One step that overlaps the last is quicker than up to 16 single ones.
+        int last = to - 1 - INTS.length();
+        return i > last
+                        && last >= from
+                        && IntVector.fromArray(INTS, ids, last)
+                                .add(1)
+                                .eq(IntVector.fromArray(INTS, ids, last + 1))
+                                .allTrue()
+                ? to
+                : super.endOfConsecutive(ids, i, to);
     }
 
     @Override

@@ -43,9 +43,10 @@ final class Records {
         return valueBytes + Math.ceilDiv(valueBytes, CHUNK_BYTES) * Checksum.BYTES;
     }
 
-    static void writeValue(ByteWriter out, long slide, byte[] value) {
-        for (int offset = 0; offset < value.length; offset += CHUNK_BYTES) {
-            int length = Math.min(CHUNK_BYTES, value.length - offset);
+    /** Writes the chunks of bytes [from, to) of a value. They start with a chunk, and end with one or with the value. */
+    static void writeChunks(ByteWriter out, long slide, byte[] value, int from, int to) {
+        for (int offset = from; offset < to; offset += CHUNK_BYTES) {
+            int length = Math.min(CHUNK_BYTES, to - offset);
             out.putRaw(value, offset, length).putInt(Checksum.of(value, offset, length, slide, offset / CHUNK_BYTES));
         }
     }

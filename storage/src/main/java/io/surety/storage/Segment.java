@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 final class Segment {
     private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
     private static final int READ_BATCH_BYTES = 256 << 10;
+    private static final int WRITE_PIECE_BYTES = 60 * Records.CHUNK_BYTES;
 
     private final long sequence;
     private final String path;
@@ -113,10 +114,10 @@ final class Segment {
         do {
             if (positions.size() < span.items().size()) {
                 Span.Item item = span.items().get(positions.size());
-                out.reserve(Records.MAX_HEADER_BYTES + Records.storedBytes(item.value().length));
+
                 Records.writeHeader(out, through, item.slide(), item.value().length);
                 positions.add(sizeBytes + out.size());
-                Records.writeValue(out, item.slide(), item.value());
+                writeValue(out, item);
                 through = item.slide();
             } else {
                 Records.writeHeader(out, through, span.through(), Records.NO_VALUE);
@@ -131,6 +132,19 @@ final class Segment {
             index.add(item.slide(), positions.getInt(i), item.value().length);
         }
         index.endAt(through);
+    }
+
+    /** A large one goes to the file in pieces that stay in the processor's cache. The last piece is left in the buffer. */
+    private void writeValue(ByteWriter out, Span.Item item) {
+        for (int from = 0; from < item.value().length; from += WRITE_PIECE_BYTES) {
+            if (from > 0) {
+                write(out.reserve(0), out.size());
+                out.resize(0);
+            }
+            int length = Math.min(WRITE_PIECE_BYTES, item.value().length - from);
+            out.reserve(Records.storedBytes(length));
+            Records.writeChunks(out, item.slide(), item.value(), from, from + length);
+        }
     }
 
     CompletableFuture<Void> force() {

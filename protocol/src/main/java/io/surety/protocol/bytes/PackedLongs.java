@@ -10,7 +10,7 @@ import java.util.Arrays;
  * value, or their successor. Arithmetic wraps, so all 64 bits survive.
  */
 public final class PackedLongs {
-    private static final int PAGE = 128;
+    public static final int PAGE = 128;
 
     // The tags of dense pages have the width added.
     private static final int FRAME = 0;
@@ -41,13 +41,18 @@ public final class PackedLongs {
         long previous = 0;
         for (int start = from, end = from + count; start < end; start += PAGE) {
             int size = Math.min(PAGE, end - start);
-            long bits = 0;
-            for (int i = start; i < start + size; i++) {
-                bits |= values[i];
-            }
-            writeFrame(out, 0, BitLoops.widthOf(bits), values, start, size, previous);
+            writePlainPage(out, values, start, size, previous);
             previous = values[start + size - 1];
         }
+    }
+
+    /** One page of {@link #writePlain}. See {@link #writePage}. */
+    public static void writePlainPage(ByteWriter out, long[] values, int from, int size, long previous) {
+        long bits = 0;
+        for (int i = from; i < from + size; i++) {
+            bits |= values[i];
+        }
+        writeFrame(out, 0, BitLoops.widthOf(bits), values, from, size, previous);
     }
 
     /** Reads the length of a column that is still to come, so that no damaged one makes its reader allocate much. */
@@ -69,17 +74,24 @@ public final class PackedLongs {
         long previous = 0;
         for (int start = from, end = from + count; start < end; start += PAGE) {
             int size = Math.min(PAGE, end - start);
-            int tag = in.getByte();
-            if (tag == COMMON || tag == RUNS) {
-                readSparse(in, tag, values, start, size, previous);
-            } else {
-                readDense(in, tag, values, start, size, previous);
-            }
+            var _ = readPage(in, values, start, size, previous);
             previous = values[start + size - 1];
         }
     }
 
-    private static void writePage(ByteWriter out, long[] values, int from, int size, long previous) {
+    /** Undoes {@link #writePage}. If it says true, the values are all equal. */
+    public static boolean readPage(ByteReader in, long[] values, int from, int size, long previous) {
+        int tag = in.getByte();
+        if (tag == COMMON || tag == RUNS) {
+            readSparse(in, tag, values, from, size, previous);
+        } else {
+            readDense(in, tag, values, from, size, previous);
+        }
+        return tag == FRAME;
+    }
+
+    /** One page, given the last value before it, or 0. Only a column's last page may have fewer than {@link #PAGE}. */
+    public static void writePage(ByteWriter out, long[] values, int from, int size, long previous) {
         if (isConstant(values, from, size)) {
             writeFrame(out, values[from], 0, values, from, size, previous);
             return;

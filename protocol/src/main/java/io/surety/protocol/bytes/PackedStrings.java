@@ -44,13 +44,23 @@ public final class PackedStrings {
                 throw new MalformedBytesException("a text value is not UTF-8");
             }
         }
-        long[] indexes = new long[count];
-        PackedLongs.read(in, indexes, 0, count);
-        for (int i = 0; i < count; i++) {
-            if (indexes[i] < 0 || indexes[i] >= distinct.length) {
-                throw new MalformedBytesException("a row refers to text " + indexes[i] + " of " + distinct.length);
+        readRows(in, distinct, values, count);
+    }
+
+    /** The values may be an old array, where the collector charges for each store, but only once for a copy. */
+    private static void readRows(ByteReader in, String[] distinct, String[] values, int count) {
+        long[] indexes = new long[Math.min(count, PackedLongs.PAGE)];
+        String[] page = new String[indexes.length];
+        for (int from = 0; from < count; from += page.length) {
+            int size = Math.min(page.length, count - from);
+            var _ = PackedLongs.readPage(in, indexes, 0, size, indexes[page.length - 1]);
+            for (int i = 0; i < size; i++) {
+                if (indexes[i] < 0 || indexes[i] >= distinct.length) {
+                    throw new MalformedBytesException("a row refers to text " + indexes[i] + " of " + distinct.length);
+                }
+                page[i] = distinct[(int) indexes[i]];
             }
-            values[i] = distinct[(int) indexes[i]];
+            System.arraycopy(page, 0, values, from, size);
         }
     }
 }

@@ -289,7 +289,7 @@ public final class HashKeyTable implements KeyTable {
      * Notes rows from {@code from} on for as long as each is in the slide and after its known key's newest reading, and
      * returns the first that is not.
      */
-    public int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids) {
+    int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids) {
         long[] timesMs = batch.longs(batch.schema().timeColumn());
         long startMs = BlockColumns.startMs(slide);
         for (int row = from, end; row < to; row = end) {
@@ -302,7 +302,9 @@ public final class HashKeyTable implements KeyTable {
                         Kernels.best().raiseWhileWithin(timesMs, row, end, startMs, startMs + 999, newestMs, ids[row]);
             } else {
                 end = Math.min(to, row + Long.SIZE);
-                reached = noteEach(batch, timesMs, row, end, startMs, ids);
+                reached = sequenced
+                        ? noteEach(batch, timesMs, row, end, startMs, ids)
+                        : raiseEach(timesMs, row, end, startMs, ids, newestMs);
             }
             if (reached < end) {
                 return reached;
@@ -311,11 +313,24 @@ public final class HashKeyTable implements KeyTable {
         return to;
     }
 
+    /** With few steps a row, so that the processor gets far enough ahead for the cache misses to overlap. */
+    private static int raiseEach(long[] timesMs, int from, int to, long startMs, int[] ids, long[] newestMs) {
+        for (int row = from; row < to; row++) {
+            int id = ids[row];
+            long timeMs = timesMs[row];
+            if ((id | (timeMs - startMs) | (startMs + 999 - timeMs)) < 0 || timeMs <= newestMs[id]) {
+                return row;
+            }
+            newestMs[id] = timeMs;
+        }
+        return to;
+    }
+
     private int noteEach(ReadingBatch batch, long[] timesMs, int from, int to, long startMs, int[] ids) {
         for (int row = from; row < to; row++) {
             int id = ids[row];
             long timeMs = timesMs[row];
-            long sequence = sequenced ? batch.sequenceOf(row) : 0;
+            long sequence = batch.sequenceOf(row);
             if (id == ABSENT || timeMs < startMs || timeMs >= startMs + 1000 || !isAfterNewest(id, timeMs, sequence)) {
                 return row;
             }

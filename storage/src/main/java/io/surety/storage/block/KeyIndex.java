@@ -123,16 +123,13 @@ final class KeyIndex {
 
     /** How many rows from this one on have the keys of the ids from {@code firstId} on, up to a limit. */
     int matchingRun(ReadingBatch batch, int row, int firstId, int limit) {
-        if (anyText) {
-            int equal = 0;
-            while (equal < limit && matches(firstId + equal, batch, row + equal)) {
-                equal++;
-            }
-            return equal;
-        }
         int run = limit;
         // The last part is the finest, and so finds the run's end soonest.
         for (int part = parts - 1; part >= 0; part--) {
+            if (isText[part]) {
+                run = matchingTexts(batch.strings(keyColumns[part]), row, texts[part], firstId, run);
+                continue;
+            }
             long[] column = batch.longs(keyColumns[part]);
             int equal = 0;
             for (int at = firstId * parts + part; equal < run && records[at] == column[row + equal]; at += parts) {
@@ -141,6 +138,29 @@ final class KeyIndex {
             run = equal;
         }
         return run;
+    }
+
+    /** Lengths are compared first, a growing number at a time, so that the cache misses of the known texts overlap. */
+    private static int matchingTexts(String[] column, int row, @Nullable String[] known, int firstId, int limit) {
+        for (int equal = 0, fetched = 0; equal < limit; equal++) {
+            if (equal == fetched) {
+                fetched = equalLengths(column, row, known, firstId, equal, Math.min(limit, 2 * equal + 1));
+            }
+            if (equal == fetched || !column[row + equal].equals(known[firstId + equal])) {
+                return equal;
+            }
+        }
+        return limit;
+    }
+
+    private static int equalLengths(String[] column, int row, @Nullable String[] known, int firstId, int from, int to) {
+        for (int i = from; i < to; i++) {
+            String text = known[firstId + i];
+            if (text == null || text.length() != column[row + i].length()) {
+                return i;
+            }
+        }
+        return to;
     }
 
     boolean matches(int id, ReadingBatch batch, int row) {

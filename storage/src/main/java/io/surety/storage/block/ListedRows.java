@@ -147,7 +147,7 @@ public final class ListedRows {
     }
 
     /** When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. */
-    private boolean mayHoldKey(int keyId) {
+    boolean mayHoldKey(int keyId) {
         int words = Integer.highestOneBit(stamps.length / Byte.SIZE | 1);
         if (keyMarks.length != words) {
             keyMarks = new long[words];

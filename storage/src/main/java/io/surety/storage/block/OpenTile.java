@@ -57,12 +57,19 @@ final class OpenTile {
 
     /** A place is set once, and is 0 until then. */
     void set(int position, int place, long value) {
-        int[] low = lows[position];
-        if (low != null && value == (int) value) {
-            low[place] = (int) value;
-        } else if (value != 0) {
+        if (!setLow(position, place, value) && value != 0) {
             setHalves(position, place, value);
         }
+    }
+
+    /** Says whether the column's low half exists, and is enough for the value. */
+    boolean setLow(int position, int place, long value) {
+        int[] low = lows[position];
+        if (low == null || value != (int) value) {
+            return false;
+        }
+        low[place] = (int) value;
+        return true;
     }
 
     private void setHalves(int position, int place, long value) {

@@ -75,9 +75,11 @@ final class PlacedRows {
 
     /** Takes the places of rows for as long as those exist and are free, and returns the first row that got none. */
     int claimWhileFree(int[] keyIds, int from, int to) {
+        @Nullable OpenTile[] all = byNumber;
         for (int row = from; row < to; row++) {
-            OpenTile tile = tile(keyIds[row] >>> BlockFormat.KEY_BITS);
-            if (tile == null || !tile.claim(keyIds[row] & (Tiles.KEYS - 1))) {
+            int id = keyIds[row];
+            OpenTile tile = id >>> BlockFormat.KEY_BITS < all.length ? all[id >>> BlockFormat.KEY_BITS] : null;
+            if (tile == null || !tile.claim(id & (Tiles.KEYS - 1))) {
                 return row;
             }
         }
@@ -105,10 +107,25 @@ final class PlacedRows {
         while (first < to && column[first] == base) {
             first++;
         }
-        for (int row = first; row < to; row++) {
-            Objects.requireNonNull(byNumber[keyIds[row] >>> BlockFormat.KEY_BITS])
-                    .set(position, keyIds[row] & (Tiles.KEYS - 1), column[row] - base);
+        for (int row = putLows(position, keyIds, column, first, to, base);
+                row < to;
+                row = putLows(position, keyIds, column, row + 1, to, base)) {
+            tileOf(keyIds[row]).set(position, keyIds[row] & (Tiles.KEYS - 1), column[row] - base);
         }
+    }
+
+    /** Returns the first row that needs more than a low half that exists. With no call in it, this loop is far quicker. */
+    private int putLows(int position, int[] keyIds, long[] column, int from, int to, long base) {
+        for (int row = from; row < to; row++) {
+            if (!tileOf(keyIds[row]).setLow(position, keyIds[row] & (Tiles.KEYS - 1), column[row] - base)) {
+                return row;
+            }
+        }
+        return to;
+    }
+
+    private OpenTile tileOf(int keyId) {
+        return Objects.requireNonNull(byNumber[keyId >>> BlockFormat.KEY_BITS]);
     }
 
     private long baseOf(int position, long startMs) {

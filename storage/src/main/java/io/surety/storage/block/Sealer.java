@@ -5,7 +5,6 @@ import io.surety.kernels.Kernels;
 import io.surety.platform.Buffers;
 import io.surety.protocol.bytes.BitPacking;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.storage.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,12 +19,24 @@ import java.util.Objects;
 final class Sealer {
     private static final int TILE_SHIFT = ListedRows.MILLISECOND_BITS + BlockFormat.KEY_BITS;
     private static final int FEWEST_DEALT = 32;
+    private static final int ALWAYS_KEPT_BYTES = 1 << 19;
 
     /** Most seconds of a sparse stream are smaller than these arrays. */
     private static final class Memory {
         final long[] values = new long[2 * Tiles.KEYS];
         final int[] ints = new int[2 * Tiles.KEYS];
         final int[] firstRows = new int[Tiles.KEYS];
+        private ByteWriter writer = new ByteWriter();
+
+        /** A large one is kept only while slides are large. */
+        ByteWriter writer(int expectedBytes) {
+            if (writer.reserve(0).length > Math.max(ALWAYS_KEPT_BYTES, 4L * expectedBytes)) {
+                writer = new ByteWriter();
+            }
+            writer.resize(0);
+            writer.reserve(expectedBytes);
+            return writer;
+        }
     }
 
     private final BlockColumns layout;
@@ -51,10 +62,11 @@ final class Sealer {
         this.layout = layout;
         this.listed = listed;
         stamps = listed.stamps();
-        out = Scratch.writer(buffers, 256 + 2 * (placed.size() + listed.size()));
+
         empty = new OpenTile(layout.count(), placed);
         tile = empty;
         Memory memory = buffers.of(Memory.class, Memory::new);
+        out = memory.writer(256 + 2 * (placed.size() + listed.size()));
         values = memory.values;
         ints = memory.ints;
         firstRows = memory.firstRows;

@@ -130,6 +130,45 @@ public final class SlideReadings {
         placeOrList(keyId, layout.arraysOf(batch), row, looseRows() + 1);
     }
 
+    /** Adds rows of [from, to) for as long as they are in this slide and plainly new, and returns the first that it left. */
+    public int addWhileNew(ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
+        if (from >= to) {
+            return from;
+        }
+        int end = keys.noteWhileNewest(batch, from, to, slide, keyIds);
+        if (end > from) {
+            addAll(batch, from, end, keyIds);
+        }
+        return end == to || packed.rows() > 0 || placed.size() == 0 ? end : addOvertaken(batch, end, to, keyIds, keys);
+    }
+
+    /** A row that a later second has overtaken is new if its key has no reading here. */
+    private int addOvertaken(ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
+        long[] timesMs = batch.longs(layout.timeColumn());
+        long startMs = BlockColumns.startMs(slide);
+        int end = from;
+        for (;
+                end < to
+                        && keyIds[end] != HashKeyTable.ABSENT
+                        && timesMs[end] >= startMs
+                        && timesMs[end] < startMs + 1000;
+                end++) {
+            int id = keyIds[end];
+            OpenTile tile = placed.tile(id >>> BlockFormat.KEY_BITS);
+            if (tile == null
+                    || !keys.hasReadingPast(id, slide)
+                    || listed.mayHoldKey(id)
+                    || !tile.claim(id & (Tiles.KEYS - 1))) {
+                break;
+            }
+        }
+        if (end > from) {
+            changing();
+            placed.put(keyIds, layout.arraysOf(batch), from, end, startMs);
+        }
+        return end;
+    }
+
     /** Like {@link #add}, for rows [from, to). */
     public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
         changing();
