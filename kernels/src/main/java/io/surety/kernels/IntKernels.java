@@ -47,11 +47,7 @@ public sealed class IntKernels permits VectorIntKernels {
         }
         markWords(values, words, (int) from, (int) (to - from), marks);
         marks[words - 1] &= -1L >>> -count;
-        int marked = 0;
-        for (int word = 0; word < words; word++) {
-            marked += Long.bitCount(marks[word]);
-        }
-        return marked;
+        return Marks.count(marks, words);
     }
 
     /** Marks the values that pass {@code low} by at most an unsigned span. */

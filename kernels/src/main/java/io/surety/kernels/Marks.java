@@ -17,12 +17,16 @@ public final class Marks {
         marks[words - 1] &= -1L >>> -places;
     }
 
-    public static int countBefore(long[] marks, int place) {
-        int count = Long.bitCount(marks[place >>> 6] & ((1L << place) - 1));
-        for (int word = 0; word < place >>> 6; word++) {
+    public static int count(long[] marks, int words) {
+        int count = 0;
+        for (int word = 0; word < words; word++) {
             count += Long.bitCount(marks[word]);
         }
         return count;
+    }
+
+    public static int countBefore(long[] marks, int place) {
+        return count(marks, place >>> 6) + Long.bitCount(marks[place >>> 6] & ((1L << place) - 1));
     }
 
     /** Moves mark i to the i-th of some places. The marks need two words to spare. */

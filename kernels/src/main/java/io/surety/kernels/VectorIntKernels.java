@@ -55,13 +55,28 @@ final class VectorIntKernels extends IntKernels {
     @Override
     public void markWords(int[] values, int words, int low, int span, long[] marks) {
         int shift = Integer.MIN_VALUE - low;
+        int most = span + Integer.MIN_VALUE;
         long outside = 0;
-        for (int i = 0; i < words * Long.SIZE; i += LANES) {
-            long bits = IntVector.fromArray(INTS, values, i)
+        // Four at a time, since the compiler's own unrolling does not pay on one tile.
+        for (int i = 0; i < words * Long.SIZE; i += 4 * LANES) {
+            long first = IntVector.fromArray(INTS, values, i)
                     .add(shift)
-                    .compare(GT, span + Integer.MIN_VALUE)
+                    .compare(GT, most)
                     .toLong();
-            outside = (outside >>> LANES) | (bits << (Long.SIZE - LANES));
+            long second = IntVector.fromArray(INTS, values, i + LANES)
+                    .add(shift)
+                    .compare(GT, most)
+                    .toLong();
+            long third = IntVector.fromArray(INTS, values, i + 2 * LANES)
+                    .add(shift)
+                    .compare(GT, most)
+                    .toLong();
+            long fourth = IntVector.fromArray(INTS, values, i + 3 * LANES)
+                    .add(shift)
+                    .compare(GT, most)
+                    .toLong();
+            long bits = first | (second << LANES) | (third << (2 * LANES)) | (fourth << (3 * LANES));
+            outside = LANES == 16 ? bits : (outside >>> Integer.SIZE) | (bits << Integer.SIZE);
             marks[i >>> 6] = ~outside;
         }
     }

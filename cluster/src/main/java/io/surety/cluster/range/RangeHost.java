@@ -3,6 +3,7 @@ package io.surety.cluster.range;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
+import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
 public final class RangeHost implements Hosted, Feed.Owner {
@@ -47,6 +49,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final RingPart collector;
     private final OpenCounts open;
     private final Map<RangeCalls.Window, WindowPart> windows = new LinkedHashMap<>();
+    private final Map<RangeCalls.Window, List<TaskEntry>> usersOfWindows = new LinkedHashMap<>();
+    private @Nullable ClusterMap plannedFor;
     private long floor;
     private volatile Weight weight = Weight.NONE;
 
@@ -93,22 +97,30 @@ public final class RangeHost implements Hosted, Feed.Owner {
         collector.follow(counts, state.settledThrough(streamId));
         collector.skipTo(Math.max(mark.safe(), addedAfter));
         open.follow(counts);
-        List<TaskEntry> tasks = state.map().readersOf(streamId, counts);
-        Set<RangeCalls.Window> unwanted = new LinkedHashSet<>(windows.keySet());
+        if (!state.map().equals(plannedFor)) {
+            planWindows(state.map(), counts);
+        }
+        usersOfWindows.forEach((id, users) ->
+                windows.computeIfAbsent(id, this::newWindow).update(users, floor, decidedThrough(state, users)));
+        weight = Weight.ofRange(windows.values().stream()
+                .mapToLong(window -> window.host().wantedBytes())
+                .sum());
+    }
+
+    private void planWindows(ClusterMap map, CountsEntry counts) {
+        plannedFor = map;
+        usersOfWindows.clear();
+        List<TaskEntry> tasks = map.readersOf(streamId, counts);
         for (GlobalWindow window : GlobalWindow.over(counts.measure(), tasks)) {
             tasks.stream()
                     .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
                     .collect(Collectors.groupingBy(window::isRankedBy, TreeMap::new, Collectors.toList()))
-                    .forEach((ranks, users) -> {
-                        RangeCalls.Window id = new RangeCalls.Window(ring.id(), window.seconds(), ranks);
-                        unwanted.remove(id);
-                        windows.computeIfAbsent(id, this::newWindow).update(users, floor, decidedThrough(state, users));
-                    });
+                    .forEach((ranks, users) ->
+                            usersOfWindows.put(new RangeCalls.Window(ring.id(), window.seconds(), ranks), users));
         }
+        Set<RangeCalls.Window> unwanted = new LinkedHashSet<>(windows.keySet());
+        unwanted.removeAll(usersOfWindows.keySet());
         unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).host().delete());
-        weight = Weight.ofRange(windows.values().stream()
-                .mapToLong(window -> window.host().wantedBytes())
-                .sum());
     }
 
     @Override

@@ -40,7 +40,7 @@ final class CountsMerger {
             }
             if (found == 1) {
                 writer.copy(readers[sources[0]]);
-            } else if (readers[sources[0]].hasPlanes()) {
+            } else if (Planes.suit(bucket, pairsOf(sources, found), 2)) {
                 addPlanes(bucket, sources, found);
             } else {
                 addPairs(bucket, sources, found);
@@ -53,16 +53,30 @@ final class CountsMerger {
         return writer.toBytes();
     }
 
+    /** At most. */
+    private int pairsOf(int[] sources, int found) {
+        long count = 0;
+        for (int i = 0; i < found; i++) {
+            count += readers[sources[i]].pairs();
+        }
+        return (int) Math.min(count, Integer.MAX_VALUE);
+    }
+
     private void addPlanes(int bucket, int[] sources, int found) {
         long readings = 0;
         ofValues.clear();
+        sum.clear(Buckets.widthBits(bucket));
         for (int i = 0; i < found; i++) {
             CountsReader reader = readers[sources[i]];
             readings += reader.readings();
             reader.addValuesTo(ofValues);
-            reader.readPlanes(i == 0 ? sum : term, pairs);
-            if (i > 0) {
+            if (reader.hasPlanes()) {
+                reader.readPlanes(term, pairs);
                 sum.add(term, 1);
+            } else {
+                pairs.size = 0;
+                reader.appendPairsTo(pairs);
+                sum.add(pairs);
             }
         }
         int size = sum.pairs();

@@ -109,6 +109,21 @@ final class Planes {
         }
     }
 
+    /** Sparse pairs nearly all count 1, and seldom meet, so the branches here are foreseen. */
+    void add(Pairs pairs) {
+        for (int i = 0; i < pairs.size; i++) {
+            int word = (int) (pairs.offsets[i] >>> 6);
+            int place = (int) pairs.offsets[i] & 63;
+            long carry = pairs.counts[i];
+            for (int plane = 0; carry != 0; plane++) {
+                deepen(plane + 1);
+                long own = bits[plane * words + word];
+                bits[plane * words + word] = own ^ ((carry & 1) << place);
+                carry = (carry + (own >>> place & 1)) >>> 1;
+            }
+        }
+    }
+
     private void dropEmptyPlanes() {
         int end = depth * words;
         while (end > 0 && bits[end - 1] == 0) {

@@ -78,9 +78,25 @@ final class KeyOrder {
             }
         }
         int[] known = ranks.toIntArray();
-        Arrays.sort(known);
+        sortRanks(known);
         Arrays.setAll(known, i -> numberByRank[known[i]]);
         return merge(known, unranked.toIntArray());
+    }
+
+    /** They are distinct, so a bitmap sorts many with no comparison. */
+    private void sortRanks(int[] ranks) {
+        if (ranks.length < numberByRank.length / FEW) {
+            Arrays.sort(ranks);
+            return;
+        }
+        BitSet taken = new BitSet(numberByRank.length);
+        for (int rank : ranks) {
+            taken.set(rank);
+        }
+        for (int i = 0, rank = -1; i < ranks.length; i++) {
+            rank = taken.nextSetBit(rank + 1);
+            ranks[i] = rank;
+        }
     }
 
     long heapBytes() {

@@ -70,6 +70,7 @@ final class RowTable {
     void apply(Changes changes) {
         rowBytes = Math.max(rowBytes, changes.rowBytes());
         for (int index = 0; index < changes.size(); index++) {
+            rows.fetchAhead(changes, index);
             Row row = changes.row(index);
 
             if (changes.sign(index) > 0) {

@@ -48,6 +48,7 @@ final class RegroupStep implements Step {
         IntArrayList touched = new IntArrayList();
         List<@Nullable Row> outputsBefore = new ArrayList<>();
         for (int index = 0; index < input.size(); index++) {
+            groups.fetchAhead(input, index);
             Row row = input.row(index);
             int group = groups.numberOfKey(row);
             if (group >= rowCounts.length) {

@@ -15,6 +15,9 @@ public final class RowMap {
     /** Looking at the hashes of so many neighbouring rows costs less than the cache misses of one look-up by hash. */
     private static final int NEARBY = 64;
 
+    private static final int FETCHED = 64;
+    private static final int CACHED_ROWS = 2_048;
+
     private final int keyCount;
     private final RowSlots rows = new RowSlots();
     private final Int2IntOpenHashMap firstWithHash = new Int2IntOpenHashMap();
@@ -50,6 +53,26 @@ public final class RowMap {
 
     public boolean has(int number) {
         return rows.has(number);
+    }
+
+    /**
+     * To be called before each of some changes is looked up. Now and then it brings the next few rows to the cache, in short
+     * loops whose misses overlap, where each look-up would wait for its own in turn.
+     */
+    public void fetchAhead(Changes changes, int index) {
+        if (index % FETCHED == 0 && !inOrder && limit() > CACHED_ROWS) {
+            int count = Math.min(FETCHED, changes.size() - index);
+            int[] numbers = new int[count];
+            for (int i = 0; i < count; i++) {
+                numbers[i] = changes.row(index + i).hashOfPrefix(keyCount);
+            }
+            for (int i = 0; i < count; i++) {
+                numbers[i] = firstWithHash.get(numbers[i]);
+            }
+            for (int i = count - 1; i >= 0; i--) {
+                lastFound = numbers[i] != ABSENT && rows.has(numbers[i]) ? numbers[i] : lastFound;
+            }
+        }
     }
 
     /** The number of the row with the same key, or {@link #ABSENT}. */

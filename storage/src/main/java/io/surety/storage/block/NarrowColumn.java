@@ -19,6 +19,7 @@ public final class NarrowColumn {
     private long[] ofRows = LongArrays.EMPTY_ARRAY;
     private int keptCount;
     private int rows;
+    private long leastKept;
 
     /** Says whether the numbers fit. If not, it holds nothing of use. */
     boolean read(ByteReader in, int count) {
@@ -39,6 +40,7 @@ public final class NarrowColumn {
         if (base < Integer.MIN_VALUE || base > Integer.MAX_VALUE - BitLoops.maskOf(width)) {
             return false;
         }
+        leastKept = base;
         if (width == 0) {
             Arrays.fill(kept, 0, keptCount, (int) base);
         } else {
@@ -92,6 +94,10 @@ public final class NarrowColumn {
     }
 
     private long[] markKept(long low, long high) {
+        if (high < leastKept) {
+            Arrays.fill(ofKept, 0);
+            return ofKept;
+        }
         var _ = IntKernels.best().markBetween(kept, keptCount, low, high, ofKept);
         if (keptCount == rows) {
             return ofKept;

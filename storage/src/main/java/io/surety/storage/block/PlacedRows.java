@@ -1,6 +1,8 @@
 package io.surety.storage.block;
 
+import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
+import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
@@ -217,11 +219,14 @@ final class PlacedRows {
         out.putVarint(tiles);
         TileColumn codec = new TileColumn();
         long[] values = new long[tiles == 0 ? 0 : Tiles.KEYS];
+        int[] ints = new int[tiles == 0 ? 0 : Tiles.KEYS + IntKernels.SPARE];
         forEachTile((tile, number) -> {
             codec.write(out.putVarint(number), tile.present, Tiles.WORDS);
             for (int position = 0; position < layout.count(); position++) {
                 if (tile.isZero(position)) {
                     TileColumn.writeZeros(out);
+                } else if (tile.copyPresent(position, ints)) {
+                    codec.write(out, ints, Marks.count(tile.present, Tiles.WORDS));
                 } else {
                     tile.copy(position, values);
                     codec.write(out, values, Kernels.best().compress(values, Tiles.KEYS, tile.present, values));

@@ -124,4 +124,30 @@ class BlockStoreTest {
         }
         assertThat(found.next()).isFalse();
     }
+
+    @Test
+    void rowsThatALaterSecondOvertookAreAddedTogetherUpToOneThatMayBeKnown() {
+        store.addAll(readingsOf(SLIDE + 1, IntStream.range(0, 1000).toArray()));
+        // The first of these are listed, and the rest placed.
+        store.addAll(readingsOf(SLIDE, IntStream.range(0, 500).toArray()));
+
+        assertThat(addWhileNew(600, 601, 602, 5, 603)).isEqualTo(3);
+        assertThat(addWhileNew(603, 604, 499, 605)).isEqualTo(2);
+        assertThat(addWhileNew(605, 605, 606)).isEqualTo(1);
+        assertThat(store.preview(SLIDE).keyIds()).hasSize(506).doesNotHaveDuplicates();
+    }
+
+    private int addWhileNew(int... keys) {
+        return store.openOrStart(SLIDE).addWhileNew(readingsOf(SLIDE, keys), 0, keys.length, keys, store.keys());
+    }
+
+    private static ReadingBatch readingsOf(long slide, int[] keys) {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, keys.length);
+        for (int key : keys) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = (slide - 1) * 1000;
+            batch.longs(1)[row] = key;
+        }
+        return batch;
+    }
 }

@@ -14,6 +14,7 @@ import java.util.function.IntToLongFunction;
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_READING = 2;
     private static final int WORK_PER_CHANGE = 25;
+    private static final int FETCHED_GROUPS = 32;
 
     // A group's cells in `waiting`: a value and its count, for each direction.
     private static final int ENTERING = 0;
@@ -110,6 +111,9 @@ public final class OrderedCounts implements Accumulator {
                 return false;
             }
             int group = deferred.get(nextToUpdate);
+            for (int i = 0; group % FETCHED_GROUPS == 0 && i < quantiles.length; i++) {
+                quantiles[i].fetch(group, FETCHED_GROUPS);
+            }
             slice.spend(WORK_PER_READING);
             flush(group, slice);
             if (stale[group]) {

@@ -85,7 +85,15 @@ final class Entries {
         finds.take(coding, found, 0, count);
     }
 
-    void clear() {
+    /** Hands them all on. */
+    void drain(Places coding, Finds finds) {
+        for (int from = 0; from < size; from += Run.PAGE) {
+            finds.take(coding, places, from, Math.min(size, from + Run.PAGE));
+        }
+        clear();
+    }
+
+    private void clear() {
         size = 0;
         highs = null;
     }

@@ -138,8 +138,7 @@ public final class Search {
         bookmark = window.readByKey(slide, bookmark, slice, readings -> {
             for (ValueSet.Range range : unindexed.ranges()) {
                 scanned.add(readings, range, 0, workspace);
-                scanned.find(range, places, finds, workspace);
-                scanned.clear();
+                scanned.drain(places, finds);
             }
         });
         stretchesRead++;

@@ -28,6 +28,10 @@ public final class QuantileBands {
     private final GroupValues values;
     private final int capacity;
     private final Entries around = new Entries();
+
+    /** Keeps the compiler from dropping the loads of {@link #fetch}. */
+    private final long[] fetched = new long[1];
+
     private long[] heads = new long[0];
     /** Each band's ascending pairs of a value and its count. */
     private long[] cells = new long[0];
@@ -87,6 +91,15 @@ public final class QuantileBands {
             heads[head + SIZE] = size == 1 && heads[head + BELOW] + heads[head + ABOVE] > 0 ? LOST : size - 1;
         }
         noteEnds(head, first);
+    }
+
+    /** Brings the cells at some groups' last answers to the cache. Here the misses overlap, and in {@link #update} they do not. */
+    public void fetch(int fromGroup, int count) {
+        long sum = 0;
+        for (int group = fromGroup; group < Math.min(fromGroup + count, heads.length / HEAD); group++) {
+            sum += cells[2 * (capacity * group + (int) heads[group * HEAD + LAST_INDEX])];
+        }
+        fetched[0] = sum;
     }
 
     /** Finds the quantile of a group that has readings, and says whether it differs from the last answer. */

@@ -21,6 +21,7 @@ final class Tally {
     static final int BYTES_PER_GROUP = 2;
 
     private static final int WORDS = Kernels.PLANE_WORDS;
+    private static final long[] NO_MARKS = new long[WORDS];
 
     /** One count is stepped through so many planes with no branch, which leaves few carries to mispredict. */
     private static final int LEAST_DEPTH = 4;
@@ -109,6 +110,9 @@ final class Tally {
 
     /** Adds 1 or -1 to the marked counts of a tile. */
     private void step(int tile, long[] marks, int sign) {
+        if (Arrays.equals(marks, 0, WORDS, NO_MARKS, 0, WORDS)) {
+            return;
+        }
         changedTiles[tile] = true;
         if (Kernels.best().addPlanes(marks, 0, WORDS, sign >> 1, planes, startOf(tile), startOf(tile + 1), carries)) {
             deepen(sign);
