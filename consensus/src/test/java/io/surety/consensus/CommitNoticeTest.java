@@ -13,8 +13,8 @@ class CommitNoticeTest {
     }
 
     @Test
-    void andAQuietOneWithinATick() {
-        assertThat(longestFollowerLagMs(Group::proposeQuietly)).isBetween(10L, 50L);
+    void andAQuietOneWithinTheLeadersTickAndTheirOwn() {
+        assertThat(longestFollowerLagMs(Group::proposeQuietly)).isBetween(10L, 90L);
     }
 
     private static long longestFollowerLagMs(BiFunction<Group<Long>, byte[], CompletableFuture<Long>> propose) {
