@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** Chooses the nodes that new parts begin on. */
 public final class Placer {
-    private static final int PARTITIONS_PER_NODE = 2;
+    private static final int PARTITIONS_PER_NODE = Integer.getInteger("ppn", 2);
 
     private static final int MAX_RANGES = 16;
 
