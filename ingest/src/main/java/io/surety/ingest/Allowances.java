@@ -87,7 +87,11 @@ final class Allowances {
 
     /** The least under any limit that the slide may have. Shares are rounded, so that may be the higher limit's. */
     long share(long slide) {
-        return limits(slide).map(spec.keys()::shareOf).min().orElse(UNLIMITED);
+        long least = UNLIMITED;
+        for (long rate : Terms.ratesAt(terms, slide)) {
+            least = rate > 0 ? Math.min(least, spec.keys().shareOf(rate)) : least;
+        }
+        return least;
     }
 
     private LongStream limits(long slide) {

@@ -7,7 +7,6 @@ import io.surety.query.Json;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -76,18 +75,21 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
 
     /** For maps with keys of this type, in their natural order. */
     public <V> Codec<SortedMap<T, V>> mapTo(Codec<V> values) {
-        Codec<List<Map.Entry<T, V>>> entries = new Codec<Map.Entry<T, V>>(
-                        (out, entry) -> {
-                            write(out, entry.getKey());
-                            values.write(out, entry.getValue());
-                        },
-                        in -> Map.entry(read(in), values.read(in)))
-                .list();
-        return new Codec<>((out, map) -> entries.write(out, List.copyOf(map.entrySet())), in -> {
-            SortedMap<T, V> map = new TreeMap<>();
-            entries.read(in).forEach(entry -> map.put(entry.getKey(), entry.getValue()));
-            return map;
-        });
+        return new Codec<>(
+                (out, map) -> {
+                    out.putVarint(map.size());
+                    map.forEach((key, value) -> {
+                        write(out, key);
+                        values.write(out, value);
+                    });
+                },
+                in -> {
+                    SortedMap<T, V> map = new TreeMap<>();
+                    for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                        map.put(read(in), values.read(in));
+                    }
+                    return map;
+                });
     }
 
     public byte[] encode(T value) {

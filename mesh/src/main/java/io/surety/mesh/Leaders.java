@@ -6,21 +6,18 @@ import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests to whichever replica leads a group, through failovers. Any loop may call. */
 public final class Leaders {
     private static final long RETRY_DELAY_MS = 15;
-    private static final long DEPOSED_CHECK_MS = 500;
 
     /** A group that has not answered for this long is no longer just electing a leader. */
     private static final long DETOUR_AFTER_MS = 600;
@@ -44,6 +41,7 @@ public final class Leaders {
     private final Rpc rpc;
     private final Peers peers;
     private final Map<String, Office> offices = new ConcurrentHashMap<>();
+    private final Unanswered unanswered;
     private final Map<String, String> lastAnsweredBy = new ConcurrentHashMap<>();
 
     /** By group, the node that last got a request through when this one could not. */
@@ -65,10 +63,7 @@ public final class Leaders {
         private final Loop loop;
         private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
 
-        /** Owned by the main loop. */
-        private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
-
-        private boolean sweepDue;
+        private final Map<String, Function<?, ? extends CompletableFuture<?>>> direct = new ConcurrentHashMap<>();
 
         private Office(Group<?> group, Loop loop) {
             this.group = group;
@@ -77,17 +72,23 @@ public final class Leaders {
 
         /** The handler runs on the replica's loop. */
         public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
-            serve(method, step -> Async.call(loop, step), handler);
-        }
-
-        /** The same, but requests get to the loop through a queue, which may refuse them. */
-        public <Q, A> void serve(
-                Method<Q, A> method,
-                Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> queue,
-                Function<Q, CompletableFuture<A>> handler) {
             handlers.put(
                     method.name(),
-                    request -> queue.apply(() -> method.encoded(handler).apply(request)));
+                    request -> Async.call(loop, () -> method.encoded(handler).apply(request)));
+        }
+
+        /**
+         * For a handler that any loop may call, and whose requests and replies never change. A caller on this node then
+         * needs neither a copy of them nor a turn of the main loop.
+         */
+        public <Q, A> void serveDirectly(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+            handlers.put(method.name(), method.encoded(handler));
+            direct.put(method.name(), handler);
+        }
+
+        @SuppressWarnings("unchecked") // A name belongs to one method.
+        private <Q, A> @Nullable Function<Q, CompletableFuture<A>> directHandlerOf(Method<Q, A> method) {
+            return (Function<Q, CompletableFuture<A>>) direct.get(method.name());
         }
     }
 
@@ -96,6 +97,7 @@ public final class Leaders {
         this.loop = platform.mainLoop();
         this.rpc = rpc;
         this.peers = peers;
+        this.unanswered = new Unanswered(platform, peers.self());
         rpc.serve(URGENT, envelope -> receive(URGENT, envelope));
         rpc.serve(BULK, envelope -> receive(BULK, envelope));
     }
@@ -137,10 +139,10 @@ public final class Leaders {
     /** The same for a request that many nodes make at once, and so should repeat no sooner than {@code gapMs}. */
     public <Q, A> CompletableFuture<Reply<A>> call(
             String group, List<String> replicas, long patienceMs, long gapMs, Method<Q, A> method, Q request) {
-        Envelope envelope =
-                new Envelope(group, method.name(), true, method.request().encode(request), List.of());
+
         long deadlineMs = platform.clock().monotonicMs() + patienceMs;
-        Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, Math.max(RETRY_DELAY_MS, gapMs), method);
+        Delivery<Q, A> delivery =
+                new Delivery<>(group, request, replicas, deadlineMs, Math.max(RETRY_DELAY_MS, gapMs), method);
         delivery.attempt();
         return delivery.result;
     }
@@ -158,11 +160,7 @@ public final class Leaders {
         if (office != null) {
             Function<byte[], CompletableFuture<byte[]>> handler = office.handlers.get(envelope.method);
             if (office.group.leads() && handler != null) {
-                CompletableFuture<byte[]> reply =
-                        handler.apply(envelope.request).copy();
-                office.unanswered.add(reply);
-                sweepSoon(office, envelope.group);
-                return reply;
+                return unanswered.watch(envelope.group, office.group, handler.apply(envelope.request));
             }
             // One more hop reaches a leader that the caller does not know, or cannot reach itself.
             String leader = office.group.status().leader();
@@ -173,36 +171,21 @@ public final class Leaders {
         return Async.unavailable(envelope.group + " has no leader just now");
     }
 
-    /** A replica whose loop is stuck on its disk loses the lead, but cannot itself tell those who are waiting. */
-    private void sweepSoon(Office office, String group) {
-        if (office.sweepDue || office.unanswered.isEmpty()) {
-            return;
-        }
-        office.sweepDue = true;
-        loop.schedule(DEPOSED_CHECK_MS, () -> {
-            office.sweepDue = false;
-            office.unanswered.removeIf(CompletableFuture::isDone);
-            if (!office.group.leads()) {
-                List.copyOf(office.unanswered)
-                        .forEach(reply -> reply.completeExceptionally(
-                                SuretyException.unavailable(peers.self() + " no longer leads " + group)));
-            }
-            sweepSoon(office, group);
-        });
-    }
-
-    private final class Delivery<A> {
-        private final Envelope envelope;
+    private final class Delivery<Q, A> {
+        private final String group;
+        private final Q request;
+        private @Nullable Envelope envelope;
         private final List<String> replicas;
         private final long deadlineMs;
         private final long gapMs;
-        private final Method<?, A> method;
+        private final Method<Q, A> method;
         private final CompletableFuture<Reply<A>> result = new CompletableFuture<>();
         private final long startMs = platform.clock().monotonicMs();
         private int failures;
 
-        Delivery(Envelope envelope, List<String> replicas, long deadlineMs, long gapMs, Method<?, A> method) {
-            this.envelope = envelope;
+        Delivery(String group, Q request, List<String> replicas, long deadlineMs, long gapMs, Method<Q, A> method) {
+            this.group = group;
+            this.request = request;
             this.replicas = replicas;
             this.deadlineMs = deadlineMs;
             this.gapMs = gapMs;
@@ -210,6 +193,27 @@ public final class Leaders {
         }
 
         void attempt() {
+            Office office = offices.get(group);
+            Function<Q, CompletableFuture<A>> handler = office == null ? null : office.directHandlerOf(method);
+            if (office == null || handler == null || !office.group.leads() || !peers.hasMajority()) {
+                attemptByMail();
+                return;
+            }
+            CompletableFuture<A> reply = unanswered.watch(group, office.group, handler.apply(request));
+            var _ = reply.whenComplete((value, failure) -> {
+                if (failure == null) {
+                    result.complete(new Reply<>(value, failures > 0));
+                } else {
+                    Async.when(loop, reply, _ -> {}, this::retry);
+                }
+            });
+        }
+
+        private void attemptByMail() {
+            if (envelope == null) {
+                envelope = new Envelope(
+                        group, method.name(), true, method.request().encode(request), List.of());
+            }
             List<String> silent =
                     replicas.stream().filter(node -> !peers.reachable(node)).toList();
             String detour = detour(silent);
@@ -219,7 +223,7 @@ public final class Leaders {
             }
             // Every other retry goes round the replicas, in case this node's idea of the leader is stale.
             String node = failures % 2 == 0 || failures == 1
-                    ? guess(envelope.group, replicas)
+                    ? guess(group, replicas)
                     : replicas.get(failures / 2 % replicas.size());
             send(node, envelope, lastAnsweredBy);
         }
@@ -227,11 +231,11 @@ public final class Leaders {
         /** A node outside the group to send through, if cut links may be what keeps this one from the leader. */
         private @Nullable String detour(List<String> silent) {
             if (silent.isEmpty()) {
-                detours.remove(envelope.group);
+                detours.remove(group);
                 return null;
             }
             if (failures == 0) {
-                return detours.get(envelope.group);
+                return detours.get(group);
             }
             boolean stuck =
                     2 * silent.size() > replicas.size() || platform.clock().monotonicMs() - startMs > DETOUR_AFTER_MS;
@@ -250,7 +254,7 @@ public final class Leaders {
                     loop,
                     rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, sent),
                     reply -> {
-                        answeredBy.put(envelope.group, node);
+                        answeredBy.put(group, node);
                         result.complete(new Reply<>(method.reply().decode(reply), failures > 0));
                     },
                     this::retry);
@@ -258,8 +262,8 @@ public final class Leaders {
 
         private void retry(SuretyException failure) {
             failures++;
-            lastAnsweredBy.remove(envelope.group);
-            detours.remove(envelope.group);
+            lastAnsweredBy.remove(group);
+            detours.remove(group);
             if (failure.code() == ErrorCode.UNAVAILABLE
                     && platform.clock().monotonicMs() < deadlineMs
                     && !peers.cutOff()) {

@@ -46,6 +46,9 @@ public record Verdicts(int rows, List<Run> runs) {
     }
 
     public int count(Verdict verdict) {
+        if (runs.isEmpty()) {
+            return verdict == Verdict.SAVED ? rows : 0;
+        }
         if (verdict == Verdict.SAVED) {
             return rows - runs.stream().mapToInt(Run::size).sum();
         }

@@ -29,6 +29,7 @@ public final class SlideLog implements AutoCloseable {
     private final Loop loop;
     private final Coverage coverage = new Coverage();
     private long scrubbedThrough = Long.MIN_VALUE;
+    private long losses;
 
     private SlideLog(String directory, Segments segments, Loop loop) {
         this.directory = directory;
@@ -101,6 +102,7 @@ public final class SlideLog implements AutoCloseable {
         if (holeEnd(slide) != Long.MAX_VALUE) {
             segments.cutAfter(slide);
             coverage.cutAfter(slide);
+            losses++;
         }
     }
 
@@ -236,6 +238,11 @@ public final class SlideLog implements AutoCloseable {
         }
     }
 
+    /** How often it has been cut or found damaged. What takes the place of such slides must be forced anew. */
+    public long losses() {
+        return losses;
+    }
+
     /** Those of its loop. */
     public Buffers buffers() {
         return loop.buffers();
@@ -271,6 +278,7 @@ public final class SlideLog implements AutoCloseable {
         warnDamaged(extent.segment(), slide);
         segments.markDamaged(extent.segment(), slide);
         coverage.punch(extent, slide);
+        losses++;
     }
 
     private static void warnDamaged(Segment segment, long slide) {

@@ -109,14 +109,16 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 : new Deriver(services, loop, partition, entry, derivation.vertex(), context::blocksFloor);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
-        office.serve(PartitionCalls.INGEST, batches::call, send -> {
-            DiskWatch.requireRoom(partition.group().status());
-            String loss = loss();
-            if (loss != null) {
-                throw SuretyException.unavailable(loss);
-            }
-            return partition.ingest(send.batch(), send.stamp());
-        });
+        office.serveDirectly(
+                PartitionCalls.INGEST,
+                send -> batches.call(() -> {
+                    DiskWatch.requireRoom(partition.group().status());
+                    String loss = loss();
+                    if (loss != null) {
+                        throw SuretyException.unavailable(loss);
+                    }
+                    return partition.ingest(send.batch(), send.stamp());
+                }));
         office.serve(PartitionOrders.FENCE, handover::fence);
         PartitionCapture capture = new PartitionCapture(links, loop, blocks.id(), partition);
         office.serve(

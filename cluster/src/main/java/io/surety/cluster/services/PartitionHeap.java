@@ -148,10 +148,12 @@ public final class PartitionHeap {
 
         /** The heap that the partition must fit before it can move to these nodes, if any of them is waiting for that. */
         public OptionalLong bytesToArriveAt(Collection<String> learners) {
-            return learners.stream()
-                    .flatMap(node -> Stream.ofNullable(heardFrom(node, spillRequests)))
-                    .mapToLong(spare -> spare.free.bytes)
-                    .min();
+            return learners.isEmpty()
+                    ? OptionalLong.empty()
+                    : learners.stream()
+                            .flatMap(node -> Stream.ofNullable(heardFrom(node, spillRequests)))
+                            .mapToLong(spare -> spare.free.bytes)
+                            .min();
         }
 
         /** An equal part of what is free on the fullest of the nodes that the partition is on. */
@@ -207,8 +209,11 @@ public final class PartitionHeap {
 
     /** This node's, and those of the hosts that are running short. */
     private Stream<Spare> sparesOf(Collection<String> hosts) {
-        return Stream.concat(
-                Stream.of(spare()), hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host, warnings))));
+        return warnings.isEmpty()
+                ? Stream.of(spare())
+                : Stream.concat(
+                        Stream.of(spare()),
+                        hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host, warnings))));
     }
 
     private @Nullable Spare heardFrom(String host, Map<String, Heard> news) {

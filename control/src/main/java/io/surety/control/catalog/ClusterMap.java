@@ -76,7 +76,12 @@ public record ClusterMap(
     }
 
     public Optional<StreamEntry> stream(long id) {
-        return streams.stream().filter(stream -> stream.id() == id).findFirst();
+        for (StreamEntry stream : streams) {
+            if (stream.id() == id) {
+                return Optional.of(stream);
+            }
+        }
+        return Optional.empty();
     }
 
     public Optional<TaskEntry> task(String name) {
@@ -84,7 +89,12 @@ public record ClusterMap(
     }
 
     public Optional<TaskEntry> task(long id) {
-        return tasks.stream().filter(task -> task.id() == id).findFirst();
+        for (TaskEntry task : tasks) {
+            if (task.id() == id) {
+                return Optional.of(task);
+            }
+        }
+        return Optional.empty();
     }
 
     public Optional<VertexEntry> vertex(String name) {

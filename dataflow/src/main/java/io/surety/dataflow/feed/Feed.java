@@ -67,6 +67,10 @@ public final class Feed {
     private long comparedThrough = Long.MIN_VALUE;
     private long comparePatienceMs = WAIT_MS;
 
+    /** What the last survey forced, unless a hole has been filled since. */
+    private @Nullable CompletableFuture<Holding> secured;
+
+    private long lossesWhenSecured;
     private long scrubDueBytes;
     private boolean repairing;
     private boolean growing = true;
@@ -266,16 +270,29 @@ public final class Feed {
         return upkeep;
     }
 
-    /** Forces the copy, and says how far it then reaches without a gap from the safe mark. */
-    CompletableFuture<Holding> secure() {
+    /**
+     * Says how far the copy is forced, without a gap from the safe mark.
+     *
+     * @param toItsEnd false if it may leave out the slides that are past both that mark and its last force
+     */
+    CompletableFuture<Holding> secure(boolean toItsEnd) {
         Mark mark = store.mark(id);
         if (deleted || mark == null) {
             return Async.unavailable(id + " is not here");
         }
         // Counts go on from the mark even on an empty or old disk. Were it to follow them, the real disks could not.
         boolean adrift = id.kind() == FeedId.Kind.COUNTS && !reaches(mark);
-        return onceForced(new Holding(
-                id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null, log().diskBytes()));
+        Holding held = new Holding(
+                id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null, log().diskBytes());
+        if (!toItsEnd && held.whole() && secured != null && secured.isDone() && log().losses() == lossesWhenSecured) {
+            Holding last = secured.resultNow();
+            if (last.whole() && last.durableThrough() >= mark.safe()) {
+                return secured;
+            }
+        }
+        lossesWhenSecured = log().losses();
+        secured = onceForced(held);
+        return secured;
     }
 
     CompletableFuture<Boolean> isLoadedFor(long after) {
@@ -341,6 +358,7 @@ public final class Feed {
     private void fill(Span copy) {
         repairing = false;
         if (!deleted) {
+            secured = null;
             append(copy);
             owner.repaired();
             repair();

@@ -27,10 +27,6 @@ public final class FeedStore {
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
 
-    /** Where there are more feeds than this, they take turns. */
-    private static final int FEEDS_A_PERIOD = 64;
-
-    private static final int MOST_PERIODS_A_TURN = 8;
     private static final int LEAST_SCRUB_BYTES = 256 << 10;
 
     /** An asker turns to another replica soon after this, so a later reply would be wasted. */
@@ -46,7 +42,8 @@ public final class FeedStore {
     private final FeedReader reader;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
-    private int periods;
+    private final Turns maintaining = new Turns();
+    private final Turns forcing = new Turns();
 
     public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits, BackgroundPace pace) {
         this.pace = pace;
@@ -203,11 +200,14 @@ public final class FeedStore {
                 : Async.call(loop.apply(feed), () -> step.apply(feed));
     }
 
-    /** Forces the feeds, and says what this node holds. */
+    /** Forces the feeds whose turn it is, and says what this node holds. Called on the main loop. */
     public CompletableFuture<List<Holding>> secure() {
         List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
+        forcing.beginPeriod(feeds.size());
         for (Feed feed : new TreeMap<>(feeds).values()) {
-            parts.add(Async.orElse(Async.call(feed.upkeep(), feed::secure).thenApply(Optional::of), Optional.empty()));
+            boolean due = forcing.isDue(feed.id().toString());
+            parts.add(Async.orElse(
+                    Async.call(feed.upkeep(), () -> feed.secure(due)).thenApply(Optional::of), Optional.empty()));
         }
         return Async.all(platform.mainLoop(), parts)
                 .thenApply(
@@ -215,14 +215,13 @@ public final class FeedStore {
     }
 
     private void maintain() {
-        int count = Math.max(1, feeds.size());
-        int turns = Math.min(MOST_PERIODS_A_TURN, Math.ceilDiv(count, FEEDS_A_PERIOD));
-        int turn = Math.floorMod(periods++, turns);
+        maintaining.beginPeriod(feeds.size());
+        int leastScrubBytes = LEAST_SCRUB_BYTES * maintaining.periodsARound() / Math.max(1, feeds.size());
         new TreeMap<>(feeds).forEach((name, feed) -> {
-            if (Math.floorMod(name.hashCode(), turns) == turn && awaitingMaintenance.add(name)) {
+            if (maintaining.isDue(name) && awaitingMaintenance.add(name)) {
                 feed.upkeep().execute(() -> {
                     awaitingMaintenance.remove(name);
-                    feed.maintain(LEAST_SCRUB_BYTES * turns / count);
+                    feed.maintain(leastScrubBytes);
                 });
             }
         });

@@ -47,6 +47,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private byte[] frame = new byte[0];
     private MemoryBudget.@Nullable Lease lease;
     private long repliedNs = System.nanoTime();
+    private boolean flushQueued;
     private boolean broken;
     /** Why requests are refused, until a good token is shown. A stranger holds no memory from the budget. */
     private @Nullable SuretyException refusal;
@@ -181,8 +182,16 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private void reply(ChannelHandlerContext context, long requestId, Message message) {
         repliedNs = System.nanoTime();
-        context.writeAndFlush(Unpooled.wrappedBuffer(new Frame(requestId, message).encode()))
+        context.write(Unpooled.wrappedBuffer(new Frame(requestId, message).encode()))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        // A tick's batches are answered together, and so can share a system call.
+        if (!flushQueued) {
+            flushQueued = true;
+            context.executor().execute(() -> {
+                flushQueued = false;
+                context.flush();
+            });
+        }
     }
 
     private Message failure(OptionalLong stream, SuretyException failure) {
