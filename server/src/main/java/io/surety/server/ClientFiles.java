@@ -34,6 +34,11 @@ final class ClientFiles {
     /** Counting takes time for every open file, so with many connections it is done less often. */
     private static final int CONNECTIONS_PER_MS = 20;
 
+    /** While thousands of files are free, the node's own cannot use them up for a while. */
+    private static final long AMPLE_PERIOD_MS = 2_000;
+
+    private static final long AMPLE_FILES = 4_096;
+
     private final long maxFiles;
     private final LongSupplier openFiles;
     private final SequencedSet<Channel> devices = new LinkedHashSet<>();
@@ -92,8 +97,11 @@ final class ClientFiles {
 
     void keepMeasuring(ScheduledExecutorService timer) {
         measure();
-        var _ = timer.schedule(
-                () -> keepMeasuring(timer), LEAST_PERIOD_MS + held() / CONNECTIONS_PER_MS, TimeUnit.MILLISECONDS);
+        var _ = timer.schedule(() -> keepMeasuring(timer), periodMs(), TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized long periodMs() {
+        return (ceiling - held() >= AMPLE_FILES ? AMPLE_PERIOD_MS : LEAST_PERIOD_MS) + held() / CONNECTIONS_PER_MS;
     }
 
     /** Counting needs a file of its own, and the JDK throws an error if there is none. */
