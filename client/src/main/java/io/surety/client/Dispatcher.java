@@ -55,8 +55,11 @@ final class Dispatcher {
 
     void dispatch() {
         NodeLink slow = null;
-        outbox.takeStirred().stream().map(lanes::get).filter(Objects::nonNull).forEach(active::add);
-        active.removeIf(Lane::drained);
+        outbox.takeStirred().stream().map(lanes::get).filter(Objects::nonNull).forEach(lane -> {
+            lane.stir();
+            active.add(lane);
+        });
+        active.removeIf(lane -> !lane.onlyAwaitsTick() && lane.drained());
         for (Lane lane : active) {
             lane.dispatch();
             slow = slow == null ? lane.slowNode() : slow;

@@ -110,6 +110,7 @@ final class Lane {
     private long nextNoticeNs;
     private long nextBatchNs;
     private int ticksABatch = 1;
+    private boolean foundNothing;
     private long backoffNs;
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
@@ -128,6 +129,11 @@ final class Lane {
 
     void dispatch() {
         long nowNs = nodes.nowNs();
+        if (onlyAwaitsTick()) {
+            caughtUpNs = nowNs;
+            return;
+        }
+        foundNothing = false;
         if (nodes.lostClusterOf(streamId)) {
             failAll(new SuretyException(
                     ErrorCode.NOT_FOUND, "the stream's cluster is gone: all its addresses now belong to another"));
@@ -158,6 +164,7 @@ final class Lane {
         while (predecessors.isEmpty() && flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
             MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
+                foundNothing = true;
                 caughtUpNs = nowNs;
                 break;
             }
@@ -165,6 +172,15 @@ final class Lane {
             nextBatchNs = nextTickNs(nowNs);
             send(flights.getLast());
         }
+    }
+
+    /** Whether it has nothing to do until its next tick, unless it is {@link #stir stirred}. */
+    boolean onlyAwaitsTick() {
+        return foundNothing && flights.isEmpty() && nodes.nowNs() < nextBatchNs;
+    }
+
+    void stir() {
+        foundNothing = false;
     }
 
     /** Seconds close in order, so those in flight stand for the queue behind them. */

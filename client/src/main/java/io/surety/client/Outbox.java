@@ -61,7 +61,7 @@ final class Outbox {
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
     private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
-    /** The partitions that have had a batch queued since the dispatcher last asked. */
+    /** The partitions that have had a batch queued or hurried since the dispatcher last asked. */
     private final Set<Integer> stirred = new LinkedHashSet<>();
 
     private volatile Layout layout;
@@ -143,6 +143,9 @@ final class Outbox {
             if (last.size() == maxBatchRows) {
                 last.seal();
             }
+            if (isPressing(last, backlog, true)) {
+                stirred.add(backlog.partition);
+            }
             index += count;
         }
         if (batch.size() >= PROMPT_ROWS) {
@@ -178,17 +181,19 @@ final class Outbox {
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         Backlog backlog = backlogOf(partition);
         MergedBatch next = backlog.batches.peek();
-        // Whoever sends so much at once may be waiting for its verdicts. Small sends that add up can wait for the tick.
-        if (next == null
-                || !(due
-                        || next.sealed()
-                        || next.size() >= backlog.fullRows
-                        || (idle && next.lastSendsRows() >= PROMPT_ROWS))
-                || (next.continuation && !idle)) {
+
+        if (next == null || !(due || isPressing(next, backlog, idle)) || (next.continuation && !idle)) {
             return null;
         }
         backlog.lastTakenRows = next.size();
         return backlog.batches.poll();
+    }
+
+    /** Whoever sends much at once may be waiting for its verdicts. Small sends that add up can wait for the tick. */
+    private static boolean isPressing(MergedBatch batch, Backlog backlog, boolean idle) {
+        return batch.sealed()
+                || batch.size() >= backlog.fullRows
+                || (idle && batch.size() >= PROMPT_ROWS && batch.lastSendsRows() >= PROMPT_ROWS);
     }
 
     /** The bytes to send for a batch that has been taken. They are kept for resending, and so count too. */
@@ -223,6 +228,7 @@ final class Outbox {
     /** Hurries everything added so far, and returns a future for its answers. */
     synchronized CompletableFuture<Void> sealAll() {
         unanswered.forEach(MergedBatch::seal);
+        stirred.addAll(unsent.keySet());
         return CompletableFuture.allOf(
                 unanswered.stream().map(batch -> batch.answered).toArray(CompletableFuture<?>[]::new));
     }

@@ -20,6 +20,7 @@ import io.surety.control.ControlView;
 import io.surety.control.NodeReport;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.history.Witness;
 import io.surety.dataflow.feed.FeedStore;
@@ -100,7 +101,10 @@ final class Member {
                     control.joining()::noted,
                     services.guards().causes(),
                     replicas.health().load(controlReplica),
-                    feeds);
+                    // A child takes over only once its feeds are forced nearly as far as its parent's.
+                    () -> feeds.secure(control.map().streams().stream()
+                            .flatMap(stream -> stream.partitions().stream())
+                            .anyMatch(PartitionEntry::pending)));
         });
         control.onChange(() -> refusals.setStreams(
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
@@ -166,7 +170,7 @@ final class Member {
         Loop loop = services.links().platform().mainLoop();
         loop.when(waitingFor(_ -> {}), reasons -> {
             if (reasons.isEmpty() && wasWhole) {
-                loop.when(services.feeds().secure(), _ -> control().joining().caughtUp());
+                loop.when(services.feeds().secure(true), _ -> control().joining().caughtUp());
             } else {
                 loop.schedule(CATCH_UP_POLL_MS, () -> awaitCatchUp(reasons.isEmpty()));
             }

@@ -2,7 +2,6 @@ package io.surety.control;
 
 import io.surety.control.history.NodeRun;
 import io.surety.dataflow.feed.FeedId;
-import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.feed.Holding;
 import io.surety.dataflow.load.NodeLoad;
 import io.surety.mesh.Async;
@@ -79,7 +78,7 @@ public record NodeReport(
             Supplier<CompletableFuture<Boolean>> resumptionIsNoted,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
-            FeedStore feeds) {
+            Supplier<CompletableFuture<List<Holding>>> secureFeeds) {
         Loop loop = platform.mainLoop();
         long freeBytes = Math.max(0, platform.disk().freeBytes());
         CompletableFuture<NodeReport> full = Async.then(
@@ -87,7 +86,7 @@ public record NodeReport(
                 load,
                 measured -> Async.map(
                         loop,
-                        Async.then(loop, resumptionIsNoted.get(), _ -> feeds.secure()),
+                        Async.then(loop, resumptionIsNoted.get(), _ -> secureFeeds.get()),
                         held -> new NodeReport(run, warm, platform.heapBytes(), freeBytes, stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(

@@ -35,6 +35,7 @@ public final class Rpc {
     private final Peers peers;
     private final Responder responder;
     private final Detours detours;
+    private final Timeouts timeouts;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private volatile Set<String> cold = Set.of();
     private long nextCallId;
@@ -61,6 +62,7 @@ public final class Rpc {
         this.clock = platform.clock();
         this.messenger = messenger;
         this.peers = peers;
+        this.timeouts = new Timeouts(clock);
         this.responder = new Responder(platform, messenger);
         this.detours = new Detours(loop, this, peers);
         // Ids start at random, so that no reply to another run or node is taken for this one's.
@@ -83,9 +85,7 @@ public final class Rpc {
     private <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request, boolean hedged) {
         return Async.call(
                 loop,
-                () -> Async.within(
-                        loop,
-                        TIMEOUT_MS,
+                () -> timeouts.watch(
                         node,
                         node.equals(peers.self())
                                 ? responder.callHere(method, request)
@@ -195,19 +195,21 @@ public final class Rpc {
                 Messenger.Kind.REQUEST,
                 out -> method.request().write(out.putLong(id).putString(method.name()), request));
         calls.put(id, new Call<>(node, method.lane(), clock.monotonicMs(), hedged, method.reply(), result));
-        loop.when(result, _ -> {}, _ -> calls.remove(id));
+
         return result;
     }
 
     private Stream<String> awaited() {
         long overdueMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
         return calls.values().stream()
-                .filter(call -> !call.hedged || call.sentMs <= overdueMs)
+                .filter(call -> !call.result.isDone() && (!call.hedged || call.sentMs <= overdueMs))
                 .map(Call::node);
     }
 
     /** A connection that breaks and is made again loses messages, though its node never seems silent. */
     private void enquire() {
+        timeouts.sweep();
+        calls.values().removeIf(call -> call.result.isDone());
         long sentByMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
         record Route(String node, Network.Lane lane) {}
         Map<Route, List<Long>> overdue = new LinkedHashMap<>();

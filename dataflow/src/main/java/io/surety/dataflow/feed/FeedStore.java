@@ -200,18 +200,23 @@ public final class FeedStore {
                 : Async.call(loop.apply(feed), () -> step.apply(feed));
     }
 
-    /** Forces the feeds whose turn it is, and says what this node holds. Called on the main loop. */
-    public CompletableFuture<List<Holding>> secure() {
+    /** Forces all feeds, or those whose turn it is, and says what this node holds. Called on the main loop. */
+    public CompletableFuture<List<Holding>> secure(boolean all) {
         List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
         forcing.beginPeriod(feeds.size());
         for (Feed feed : new TreeMap<>(feeds).values()) {
-            boolean due = forcing.isDue(feed.id().toString());
+            boolean due =
+                    all || !isNumerous(feed.id()) || forcing.isDue(feed.id().toString());
             parts.add(Async.orElse(
                     Async.call(feed.upkeep(), () -> feed.secure(due)).thenApply(Optional::of), Optional.empty()));
         }
         return Async.all(platform.mainLoop(), parts)
                 .thenApply(
                         holdings -> holdings.stream().flatMap(Optional::stream).toList());
+    }
+
+    private static boolean isNumerous(FeedId feed) {
+        return feed.kind() == FeedId.Kind.BLOCKS || feed.kind() == FeedId.Kind.ROWS;
     }
 
     private void maintain() {

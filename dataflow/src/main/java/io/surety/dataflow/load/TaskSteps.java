@@ -19,10 +19,14 @@ final class TaskSteps {
     /** Callers give up and ask again, so their requests would pile up without end behind a higher priority. */
     private static final long OVERDUE_MS = 5_000;
 
-    private static final Comparator<Waiting> ORDER = Comparator.comparingLong(Waiting::priority)
-            .reversed()
-            .thenComparing(Waiting::urgency)
-            .thenComparingLong(Waiting::number);
+    private static final Comparator<Waiting> ORDER = (one, other) -> {
+        if (one.priority != other.priority) {
+            return Long.compare(other.priority, one.priority);
+        }
+        return one.urgency == other.urgency
+                ? Long.compare(one.number, other.number)
+                : one.urgency.compareTo(other.urgency);
+    };
 
     private record Waiting(Work work, long priority, Urgency urgency, long number, long sinceMs, Step step) {}
 
