@@ -60,7 +60,7 @@ public record Voltline(
     public String manifest(String clock) {
         String text = example(plugs);
         text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
-        if (partitions > 0) {
+        int partitions = Integer.getInteger("parts", this.partitions); if (partitions > 0) {
             text = replace(text, "lateness: 5s", "lateness: 5s\n    partitions: " + partitions);
         }
         if (silentRankError > 0) {

@@ -197,7 +197,7 @@ final class Lane {
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */
     private long nextTickNs(long nowNs) {
-        long intervalNs = Waits.toNanos(options.batchInterval()) * ticksABatch;
+        long intervalNs = Waits.toNanos(options.batchInterval()) * (io.surety.protocol.Off.PACE ? 1 : ticksABatch); if (io.surety.protocol.Off.TICK) { return nowNs + intervalNs; }
         return intervalNs == 0 ? nowNs : nowNs - nowNs % intervalNs + intervalNs;
     }
 

@@ -178,7 +178,7 @@ final class Proposer {
         batchesInFlight += batches;
         byte[] encoded = entry.encode(bytes);
         loop.when(
-                onlyAddsReadings(entry) ? group.proposeQuietly(encoded) : group.propose(encoded),
+                !io.surety.protocol.Off.QUIET && onlyAddsReadings(entry) ? group.proposeQuietly(encoded) : group.propose(encoded),
                 results -> settle(batches, () -> {
                     List<Object> byCommand = ((PartitionMachine.Results) results).byCommand();
                     for (int i = 0; i < merged.size(); i++) {

@@ -195,7 +195,7 @@ public final class Leaders {
         void attempt() {
             Office office = offices.get(group);
             Function<Q, CompletableFuture<A>> handler = office == null ? null : office.directHandlerOf(method);
-            if (office == null || handler == null || !office.group.leads() || !peers.hasMajority()) {
+            if (io.surety.protocol.Off.DIRECT || office == null || handler == null || !office.group.leads() || !peers.hasMajority()) {
                 attemptByMail();
                 return;
             }

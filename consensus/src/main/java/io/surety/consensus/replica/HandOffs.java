@@ -26,7 +26,7 @@ public final class HandOffs {
     void add(Executor loop, int bytes, Runnable task) {
         waiting.add(new Waiting(loop, task));
         waitingBytes += bytes;
-        if (!deferring || waitingBytes > MOST_WAITING_BYTES) {
+        if (io.surety.protocol.Off.DEFER || !deferring || waitingBytes > MOST_WAITING_BYTES) {
             flush();
         }
     }

@@ -27,7 +27,7 @@ final class Capacity {
     private static final int PARTITIONS_A_CORE = 128;
 
     /** Lets a cluster of many nodes on one small machine have a few streams. */
-    private static final int LEAST_LIMIT_OF_PARTITIONS = 64;
+    private static final int LEAST_LIMIT_OF_PARTITIONS = 200 + 64;
 
     /** Each keeps a file open. */
     private static final int MAX_FEEDS_A_NODE = 8_192;

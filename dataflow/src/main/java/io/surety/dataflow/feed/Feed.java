@@ -329,7 +329,7 @@ public final class Feed {
             log().dropThrough(Math.clamp(owner.keepAfter(), mark.floor() - MAX_HOLD_SLIDES, mark.floor()));
             long bytes = log().diskBytes();
             scrubDueBytes += Math.max(leastScrubBytes, bytes / VISITS_A_SCRUBBING);
-            if (scrubDueBytes >= Math.min(bytes, SCRUB_BYTES)) {
+            if (io.surety.protocol.Off.SCRUB || scrubDueBytes >= Math.min(bytes, SCRUB_BYTES)) {
                 scrubDueBytes = 0;
                 log().scrub(SCRUB_BYTES);
             }

@@ -9,7 +9,7 @@ final class Turns {
     private int periodsARound = 1;
 
     void beginPeriod(int feeds) {
-        periodsARound = Math.clamp(Math.ceilDiv(feeds, FEEDS_A_PERIOD), 1, MOST_PERIODS);
+        periodsARound = io.surety.protocol.Off.TURNS ? 1 : Math.clamp(Math.ceilDiv(feeds, FEEDS_A_PERIOD), 1, MOST_PERIODS);
         period = (period + 1) % periodsARound;
     }
 
