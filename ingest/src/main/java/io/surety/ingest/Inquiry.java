@@ -69,24 +69,41 @@ final class Inquiry {
     /** The outcome comes at once unless others must be asked. */
     void judge(Debts debts, double below, Consumer<Outcome> then) {
         Roll own = rolls.of(debts);
-        long[] sought = debts.soughtAtHeirs();
         boolean mayGoOnAtHeirs = debts.second().fence() != Tenure.UNDECIDED
                 && own.nextFilled() == Long.MAX_VALUE
                 && HoldRule.mayLack(own, debts.second(), below);
-        if (sought.length == 0 && !mayGoOnAtHeirs) {
+        if (debts.soughtAtHeirs().length == 0 && !mayGoOnAtHeirs) {
             judgeWithPeers(debts, own, below, true, then);
             return;
         }
         List<Integer> heirs = context.heirs();
+        askHeirs(heirs, debts, HEIRS_PATIENCE_MS, answers -> {
+            boolean sure = !heirs.isEmpty() && answers.size() == heirs.size();
+            judgeWithPeers(debts, sum(own.with(debts.count()), answers), below, sure, then);
+        });
+    }
+
+    /** Answers another's inquiry, within its patience. That comes at once unless a gap reaches this partition's fence. */
+    void answer(RollCall call, long clockMs, Consumer<RollCall.Answer> then) {
+        Debts debts = rolls.debtsIfOpen(call.slide(), clockMs);
+        if (debts == null || debts.soughtAtHeirs().length == 0) {
+            then.accept(rolls.answer(call, debts));
+        } else {
+            askHeirs(context.heirs(), debts, PATIENCE_MS / 2, _ -> then.accept(rolls.answer(call, debts)));
+        }
+    }
+
+    /** Tells the debts where their gaps end. One that no heir ends in time is taken to go on. */
+    private void askHeirs(List<Integer> heirs, Debts debts, int patienceMs, Consumer<List<RollCall.Answer>> then) {
+        long[] sought = debts.soughtAtHeirs();
         LongList asked = LongList.of(Arrays.copyOf(sought, Math.min(sought.length, MOST_SOUGHT)));
         new Round(heirs, heirs, call(debts, asked), answers -> {
                     debts.hearOfHeirs(IntStream.range(0, sought.length)
                             .mapToLong(index -> earliest(answers, index % MOST_SOUGHT))
                             .toArray());
-                    boolean sure = !heirs.isEmpty() && answers.size() == heirs.size();
-                    judgeWithPeers(debts, sum(own.with(debts.count()), answers), below, sure, then);
+                    then.accept(answers);
                 })
-                .start(HEIRS_PATIENCE_MS);
+                .start(patienceMs);
     }
 
     private void judgeWithPeers(Debts debts, Roll own, double below, boolean sure, Consumer<Outcome> then) {

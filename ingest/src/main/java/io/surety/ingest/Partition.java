@@ -67,6 +67,7 @@ public final class Partition {
     }
 
     private final PartitionSpec spec;
+    private final Loop loop;
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final Group<Object> group;
@@ -90,6 +91,7 @@ public final class Partition {
             Listener listener,
             Function<ReplicatedMachine<Object>, Group<Object>> openGroup) {
         this.spec = spec;
+        this.loop = loop;
         this.context = context;
         machine = new PartitionMachine(
                 spec, blocks, spills::log, listener, platform.random().nextLong());
@@ -187,7 +189,8 @@ public final class Partition {
 
     /** Answers another partition's {@link PartitionContext#callRoll}. */
     public CompletableFuture<RollCall.Answer> answer(RollCall call) {
-        return withClock((reply, clockMs) -> reply.complete(new Rolls(context, machine).answer(call, clockMs)));
+        return withClock((reply, clockMs) -> new Inquiry(loop, context, machine, new Rolls(context, machine))
+                .answer(call, clockMs, reply::complete));
     }
 
     /**

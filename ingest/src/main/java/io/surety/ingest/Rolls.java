@@ -9,6 +9,7 @@ import io.surety.ingest.hold.RollCall;
 import io.surety.ingest.hold.Sightings;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /** At a leader, reads from the replicated state what the partition has of a second, for itself or for another. */
 final class Rolls {
@@ -44,7 +45,16 @@ final class Rolls {
         return of(debts.second().slide(), debts.second().since(), debts.count());
     }
 
-    RollCall.Answer answer(RollCall call, long clockMs) {
+    /** Null unless the slide is this partition's, and open. */
+    @Nullable
+    Debts debtsIfOpen(long slide, long clockMs) {
+        return machine.tenure().owns(slide) && slide > store.closedThrough()
+                ? debts(slide, store.closedThrough() + 1, habits().rhythms(), clockMs)
+                : null;
+    }
+
+    /** @param debts from {@link #debtsIfOpen}, perhaps a moment ago */
+    RollCall.Answer answer(RollCall call, @Nullable Debts debts) {
         long slide = call.slide();
         if (!machine.tenure().owns(slide)) {
             long after = Math.max(slide, Math.min(machine.tenure().after(), store.newestSlide()));
@@ -52,9 +62,8 @@ final class Rolls {
                     Roll.ofHeir(store.nextOpen(after), machine.holds().backlog().lastAtMs()),
                     LongList.of(new Sightings(store).nextOfEach(call.sought().toLongArray(), after)));
         }
-        Roll.Keys keys = slide > store.closedThrough()
-                ? debts(slide, store.closedThrough() + 1, habits().rhythms(), clockMs)
-                        .count()
+        Roll.Keys keys = debts != null && slide > store.closedThrough()
+                ? debts.count()
                 : Roll.Keys.settled(habits().closed().keysIn(slide));
         return new RollCall.Answer(of(slide, call.since(), keys), LongList.of());
     }
