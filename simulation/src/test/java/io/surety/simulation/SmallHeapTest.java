@@ -103,10 +103,8 @@ class SmallHeapTest {
             assertThat(lagOf("total")).isLessThanOrEqualTo(1);
         }
         assertOnlyItWaits("median");
-        // Its slices are timed, and the simulated clock stands still in one. So a retry ends its lag.
         live.run(20);
-        assertThat(isShortOfHeap("median")).isTrue();
-        assertOthersCarryOn();
+        assertOnlyItWaits("median");
         assertThat(results("total", 69, 69).getFirst().at("/rows/0/0").asLong()).isEqualTo(897_000);
 
         restartAll(_ -> 48 << 20);
@@ -398,10 +396,6 @@ class SmallHeapTest {
         assertThat(live.status().reasons()).anyMatch(reason -> reason.contains(task + " need more heap"));
         assertThat(lagOf(task)).isGreaterThan(5);
         assertOthersCarryOn();
-    }
-
-    private boolean isShortOfHeap(String task) {
-        return live.status().reasons().stream().anyMatch(reason -> reason.contains(task + " need more heap"));
     }
 
     private double lagOf(String task) {

@@ -230,7 +230,8 @@ final class WindowOperator implements Operator {
         long deadlineMs = platform.clock().monotonicMs() + SLICE_MS;
         while (query.values.size() < query.questions.size()) {
             RangeCalls.Question next = query.questions.get(query.values.size());
-            if (platform.clock().monotonicMs() > deadlineMs || !seek(next.slide())) {
+            // A tree that catches up can outgrow the heap within one query.
+            if (platform.clock().monotonicMs() > deadlineMs || !grant.hold(heapBytes()) || !seek(next.slide())) {
                 return;
             }
             query.values.add(next.answer(window::valueAtRank, window::countAtMost));
