@@ -158,6 +158,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A second reading of the tests that the new engine changed](tests-that-the-new-engine-changed.md)
 - [A second reading of the tests that the work on speed changed](tests-that-the-speed-work-changed.md)
 - [Retesting the cures, and random graphs on real nodes](retesting-the-cures.md)
+- [A test of MQTT's rounds, silent homes and tombstones](rounds-holds-and-tombstones-tested.md)
 - [A shorter manual](a-shorter-manual.md)
 
 ## Bugs and their causes

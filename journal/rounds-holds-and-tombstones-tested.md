@@ -20,12 +20,16 @@ Three real nodes shared two cores. What clients sent and got back was checked ag
 **Readings at QoS 0 were dropped after a pause.** For 2 s a node sends back rows that were past `ahead` when its pause began, since another node may have called them `future`.
 Nobody sends QoS 0 again, so about 360 punctual readings were neither saved nor kept, also before rounds. Each retry at QoS 0 now has a new arrival, and the same run dropped none.
 
-## Open: a silence just before a fence
+## A silence just before a fence
 
 Two partitions split at one fence. Twelve keys of 132 fell silent two seconds before it: four at one parent, and eight at the other.
 A gap that reaches the fence is owed only once the heirs have been asked. A parent does that for its own inquiry, but not in `Rolls.answer`.
 So the first counted 4 of 124, which is not short, and closed. Its child then took the home to have left, and all 31 seconds of its backlog were `late`, in both runs. With `keys: all` three were.
 
-Counting every such gap as owed would hold a fleet with uneven gaps for all of `outage.lateness`. The answer must carry those gaps, or wait for the heirs.
+Counting every such gap as owed would hold a fleet with uneven gaps for all of `outage.lateness`. So a parent now asks its heirs before it answers, as it does for itself, and gives them half of the asker's patience.
+A gap that no heir ends in that time counts as owed, until the next review.
+
+`SilenceAtTwoFencesTest` fails without that. Its first form passed even so, because a fleet with perfectly even counts is held by its count alone. On real nodes the same two runs then saved that home's whole backlog.
+They still refused stragglers, and under `keys: silent` a gap of four seconds, which the rule tolerates. Only the fix's author has tried it.
 
 **By the rule, and still a surprise.** A silent home that sends its backlog interleaved can leave a gap of one second just as that is due. It does not owe so short a gap, so that reading is `late`, while older ones are saved.

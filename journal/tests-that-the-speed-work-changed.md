@@ -7,7 +7,7 @@ Most are new signatures or added cases. These are the rest.
 
 | test | what had happened | now |
 | --- | --- | --- |
-| `SmallHeapTest`'s median of too many values | It failed, and `a51760e6` then accepted a lag at any moment of the sends, in place of one 20 s after them. The reason holds: a window's slices are timed, and the simulated clock stands still in one, so a retry catches up whatever the heap. | The old assertion is made as the sends end, where the lag is 27 and 57 s, and the sum must keep up at every step. **20 s later the lag is still unchecked.** That needs slices that are bounded by work. |
+| `SmallHeapTest`'s median of too many values | It failed, and `a51760e6` then accepted a lag at any moment of the sends, in place of one 20 s after them. The reason holds: a window's slices are timed, and the simulated clock stands still in one, so a retry catches up whatever the heap. | The old assertion is made as the sends end, where the lag is 27 and 57 s, and the sum must keep up at every step. That failed at the next change of timing, with a lag of 5. The cause was in the product: one query could take a tree through many slides with no look at the heap. It is now charged between them, and **the first assertion, 20 s later, is back** beside these. |
 | `FailingQueryTest.staysFailingWhenTheControllerIsLost` | Its query gained a `COUNT(DISTINCT)` so as still to be merged. That left the old query, which is now shuffled, without this fault. | It runs both, and passes. |
 | `LoadingSourceTest.replicasThatAreBeingRestoredHurryWhenTheFirstIsLost` | Added for [a fix](ten-million-plugs.md), and deleted by `6848cfc4` with no word. | It is back, and passes. But it also passes with `FeedPart.standsIn` never set, which is why it went. `FeedPartTest` is what covers that fix. |
 
