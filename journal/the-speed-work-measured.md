@@ -56,3 +56,37 @@ In the other twenty, no answer was wrong, no reading was refused, and no exact t
 
 In the quiet rounds the median delay and the healthy CPU fell by about a third. **No gain is shown in the worst delay of `faults`**, whose ranges overlap, though the 297 to 491 ms of the first slices are gone.
 Three things got worse: `faults` takes a tenth more CPU, an acknowledgement over HTTP 5 ms more at p99, and the files a twentieth more disk.
+
+## Ten million plugs
+
+Only `131a0177` ran, since the release fails at 4 million. The machine had AVX2, the seeds were 592041 to 592043, and `SURETY_JAVA_OPTS` was `-Xmx8g`:
+
+    ./surety bench faults --plugs 10000000 --window 300 --fill 0 --settle 240 --faults 9
+    ./surety bench faults --plugs 5000000 --profile huge-homes --window 300 --fill 0 --settle 270 --faults 9
+
+Each node was paused, then each killed, then each paused again. Timing began 273 to 311 s after the start, so the window was not always quite full for the first faults.
+The second fleet was halved because two of ten million were expected to come near the disk's 80 GB. By these figures they would have fitted.
+
+| | 10 million, `moving` | 5 million, `huge-homes` |
+| --- | --- | --- |
+| waits for the host, s | 4, 1, 1 | the same |
+| result delay p50, ms | 113, 99, 102 | 70, 67, 67 |
+| p99 | 274, 275, 1430 | 207, 191, 926 |
+| **worst** | **404, 342, 2109** | **324, 268, 1348** |
+| worst after a pause | 267, 217, 427 | 207, 132, 193 |
+| after a kill | 271, 303, 234 | 323, 268, 233 |
+| after a restart | 404, 341, 2108 | 143, 207, 1347 |
+| exact tasks' results labelled delayed | 0, 0, **4** | 0, 0, **3** |
+| labelled not exact | 0, 0, **1** | 0, 0, **2** |
+| acknowledgement p99, ms | 770, 740, 1982 | 864, 225, 1163 |
+| worst acknowledgement | 1151, 1076, 2479 | 1152, 373, 2029 |
+| servers' cores | 3.16, 3.11, 3.12 | 2.49, 2.43, 2.35 |
+| sender's cores | 0.86, 0.86, 0.90 | 0.56, 0.56, 0.56 |
+| resident, GB | 16.0, 15.9, 16.0 | 9.4, 9.0, 9.1 |
+| disk, GB | 29.5, 29.4, 28.5 | 15.0, 15.0, 14.5 |
+
+No answer or label was wrong, and no reading was refused. `fleet_now` was always degraded, and was delayed four times in each cluster of the third round.
+
+**The third round missed ceilings.** The two clusters' worst results closed one second apart, each while a node was coming back, and the host was quiet.
+They share no core, but all six nodes force their writes to one disk, so a stall of that disk is the likely cause. [An earlier trial](ten-million-plugs.md#trials) looked the same.
+That is a guess: the disk was not watched, the logs were not kept, and a returning node's own writes may be what stalls it. The run counts. The next should give each node a disk, and record how long its forces take.
