@@ -123,6 +123,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 ## Measurements
 
+- [The work on speed, measured](the-speed-work-measured.md)
 - [The first slices together](the-first-slices-together.md)
 - [The baseline](baseline.md)
 - [Beside Kafka and Flink](peers.md)
