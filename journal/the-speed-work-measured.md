@@ -90,3 +90,64 @@ No answer or label was wrong, and no reading was refused. `fleet_now` was always
 **The third round missed ceilings.** The two clusters' worst results closed one second apart, each while a node was coming back, and the host was quiet.
 They share no core, but all six nodes force their writes to one disk, so a stall of that disk is the likely cause. [An earlier trial](ten-million-plugs.md#trials) looked the same.
 That is a guess: the disk was not watched, the logs were not kept, and a returning node's own writes may be what stalls it. The run counts. The next should give each node a disk, and record how long its forces take.
+
+## Cost, and the fleet over MQTT
+
+The release and `81ee182b` ran with AVX2, on seeds 603151 to 603153:
+
+    ./surety bench flat-out --seconds 900
+    ./surety bench flat-out --window 300 --fill 400 --seconds 300 --profile messy    # and churn
+    ./surety bench faults --faults 7 --protocol mqtt --node-count 5 --window 20
+
+For lack of time, the two versions ran the true hour **at the same time, and not in turn**. The other sixteen cores ran the release's `messy` and `churn`, then the new version's, and then its MQTT fleet.
+
+**The host was crowded throughout.** In the first round our time limits cut off five of the seven runs. Two of those had been timed but not yet checked, and are in brackets. No answer was wrong in the sixteen that finished.
+`messy` refused only readings that it sends late on purpose, and the other flat-out runs none.
+
+| | | `72fe113e` | `81ee182b` |
+| --- | --- | --- | --- |
+| | waits for the host, s | 2722, 695, 264 | the same |
+| the true hour | **million readings a CPU-second** | -, **1.97, 2.00** | (3.34), **3.53, 3.56** |
+| | million a second | -, 9.1, 9.2 | (12.1), 14.0, 14.3 |
+| | servers' cores | -, 4.61, 4.59 | (3.63), 3.96, 4.01 |
+| | sender's cores | | (1.08), 1.19, 1.21 |
+| | resident, MB | -, 4029, 3851 | (3606), 3596, 3638 |
+| | disk, MB | -, 10588, 11329 | (12642), 12334, 12369 |
+| `messy` | **million readings a CPU-second** | -, **0.97, 0.99** | (1.38), **1.68, 1.66** |
+| | million a second | -, 4.3, 4.7 | (4.7), 7.4, 7.3 |
+| | sender's cores | | (0.82), 1.10, 1.05 |
+| `churn` | **million readings a CPU-second** | -, **1.13, 1.17** | **1.17, 1.42, 1.56** |
+| | million a second | -, 4.6, 4.9 | 3.7, 6.1, 6.8 |
+| | sender's cores | | 0.83, 1.13, 1.18 |
+| MQTT | **refused though on time** | not run | **0; 59,386; 1,255** |
+| | acknowledgement p99, s | | 5.6, 13.6, 5.4 |
+| | worst acknowledgement | | 6.2, 14.8, 6.0 |
+| | saved a second while timing | | 399,889; 354,876; 399,245 |
+| | worst result delay, ms | | 324, 168, 145 |
+| | servers' cores | | 5.51, 5.30, 5.16 |
+
+**Two of the three MQTT runs failed**, without TLS. [The one earlier run](mqtt-rounds.md#through-faults) had 0.4 s to spare against the lateness of 5 s.
+These had a crowded host and flat-out clusters on their disk, yet the most crowded round refused nothing. No result was held, so `outage` did not cover the homes that were slow to move. The cause was not traced.
+
+The hour takes 9% to 16% more disk than in the release. The timed parts of `messy` and `churn` lasted only 12 to 26 s, on JVMs about a minute old.
+
+## Against the targets
+
+The targets are for the true hour and 24 faults. The live runs had shorter windows and fewer faults, so a pass here would not have been enough.
+
+| | worst checked run | target | |
+| --- | --- | --- | --- |
+| worst delay through faults, 10 million plugs | 2,109 ms; the others 404 and 342 | 400 ms, with a 300 s window | missed |
+| the same at 400,000 a second | 235 ms | 100 ms | missed |
+| the same in a burst | 170 ms | 200 ms | met, through ten faults |
+| healthy delay, p99 | 101 ms; 41 on a quiet host | 20 ms | missed |
+| acknowledgement, p99 | 52 ms; 39 on a quiet host | 50 ms | met only on a quiet host |
+| flat out, readings a CPU-second | 3.53 million | 8 million, with three replicas computing | missed |
+| the same on `messy`; `churn` | 1.66; 1.17 million | 5 million | missed |
+| servers at 400,000 a second | 0.64 cores, 2.9 GB | 0.2 cores, 2.5 GB | missed |
+| a node's files, for each of the hour's readings | 2.9 bytes | 4.5 | met |
+| CSV over HTTP | 0.87 cores | 0.5 cores | missed |
+| MQTT through a node's loss | 59,386 refused | none | missed |
+
+Not run: 24 faults, the true hour live, `drift`, ten million plugs of `huge-homes`, the other profiles flat out, pairs of twelve nodes, `silence`, the baseline and the peers.
+There was no time for the grid either, so [its cure for pauses](a-cold-grid.md#what-is-left) is still unconfirmed. The scripts are in `305c3bfe`.
