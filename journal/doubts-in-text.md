@@ -55,6 +55,31 @@ Percent of 2,000 keys with a misplaced row, before and after, when one pair in t
 
 No regular key in true order was refused that had not been, and random ones up to 4 points more often. It cannot reach nought: `02:00 02:00` reads the same either way. `--repeated-hour` states the order, and what is left is text that belies it and could also be in order.
 
+### Text that goes against its order
+
+That last sentence was wrong. Only steps *within* the hour were looked at, so a file that was the other way round, or shuffled, had rows misplaced although its other rows proved the option false. Three changes followed.
+
+1. A step back that no choice of hours explains puts the key's rows in doubt, if it is within a day of them. A key with no row beside that hour goes by the other keys.
+2. The two hand-made explanations of a step back gave way to trying every swap and every turn among the five steps around the shortest, also where none goes back.
+3. A key that kept a close gap, and then ends within the hour with rows between its beats, is no longer taken to be in the first. A sort by local time makes that.
+
+Percent of 2,000 keys with a misplaced row, before and after. Change 1 alone accounts for the first two columns. "Cut" texts begin or end in that hour.
+
+| key reports | reversed | shuffled | a pair swapped | the same, cut | sorted by local time, cut (with only 1 and 2) |
+| --- | --- | --- | --- | --- | --- |
+| each minute | 0, 0 | 100, 0 | 0, 0 | 0.1, 0 | 25.3, 0 (25.3) |
+| every 15 | 0, 0 | 21.5, 0 | 0, 0 | 9.5, 6.0 | 22.7, 0 (22.7) |
+| every 30 | 1.4, 0 | 10.9, 0 | 12.1, 0 | 25.3, 9.6 | 22.5, 0 (0) |
+| every 45 | 66.1, 0 | 6.6, 0 | 4.9, 0 | 26.8, 7.9 | 19.3, 0 (4.4) |
+| hourly | 1.1, 0 | 5.4, 0 | 49.8, 49.8 | 29.1, 20.9 | 8.9, 8.9 (8.9) |
+| at random, every 40 | 18.6, 0 | 11.4, 0 | 31.0, 29.8 | 34.9, 31.9 | 5.7, 5.5 (5.6) |
+
+**Cost.** Of keys in true order, a half-hourly one that misses 5% of its rows is refused in 9.8% of cases, where it was 5.4%. No other shape rose by over 4 points, and no regular key that spans the hour is refused.
+
+**Not chosen.** Distrusting a key for a step back anywhere: a year's log nearly always has one, and the only way out, `--doubtful-hour`, misplaces half of the rows.
+
+**What cannot be detected.** Every text that is still misread is in the stated order under the hours that it was given, so a meter in good order could have written the same bytes. Refusing them all would refuse every hourly meter.
+
 ## Quotes
 
 The plan called a field doubtful if "an inner line parses as a reading". That misses two neighbouring rows, which have no inner line. Counting any line is too much, since a valid record's first or last line often parses as the record itself.

@@ -74,7 +74,7 @@ final class RepeatedTimes {
             return null;
         }
         return "is in an hour that occurs twice, and "
-                + (passage == null ? "a pipe cannot be read ahead as a file can" : "its key's times " + passage.doubt())
+                + (passage == null ? "a pipe cannot be read ahead as a file can" : passage.doubt())
                 + (hour == null ? ", so it " + Chunk.TWO_WAYS + ": use the option doubtful-hour" : "");
     }
 
@@ -107,7 +107,8 @@ final class RepeatedTimes {
             for (int text = 0; text < texts.size(); text++) {
                 survey(text);
             }
-            trails.values().forEach(Trail::finish);
+            boolean anyStrayed = trails.values().stream().anyMatch(Trail::hasStrayed);
+            trails.values().forEach(trail -> trail.finish(anyStrayed));
         }
         Trail trail = trails.get(key);
         return trail == null ? null : trail.passageOf(row);

@@ -1,11 +1,14 @@
 package io.surety.server.text;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one key's rows through a series of texts, and cuts out its {@link Passage}s. It keeps no row. */
 final class Trail {
     private static final int KEPT_GAPS = 8;
+    /** A long log has the odd row out of order, which says nothing of a night that is months away. */
+    private static final long NEAR_MS = TimeUnit.DAYS.toMillis(1);
 
     private final int direction;
     private final boolean sequenced;
@@ -14,6 +17,9 @@ final class Trail {
     private int text;
     private int rowsAtTime;
     private int rowsAtTimeBefore = 1;
+    /** The furthest place from which a row has gone against the order. A place is a time, times the direction. */
+    private long strayedFromMs = Long.MIN_VALUE;
+
     private @Nullable Passage newest;
     private @Nullable Passage open;
 
@@ -34,6 +40,12 @@ final class Trail {
         long stepMs = direction * (nextMs - timeMs);
         // Texts may overlap, so a step between two that does not go forwards says nothing.
         boolean follows = rowsAtTime > 0 && (stepMs > 0 || nextText == text);
+        if (follows && stepMs + hourMs < 0) {
+            strayedFromMs = Math.max(strayedFromMs, direction * timeMs);
+            if (newest != null) {
+                newest.strayedToMs = Math.min(newest.strayedToMs, direction * nextMs);
+            }
+        }
         Passage before = open;
         if (before != null && follows && hourMs > 0 && Math.abs(stepMs) < hourMs) {
             step(row, stepMs);
@@ -46,7 +58,10 @@ final class Trail {
                 end(onwards);
             }
             if (hourMs > 0) {
-                newest = new Passage(newest, row, hourMs, onwards && before == null);
+                newest = new Passage(newest, row, direction * nextMs, hourMs, onwards && before == null, gapsMs);
+                if (strayedFromMs > newest.placeMs - NEAR_MS) {
+                    newest.distrust();
+                }
                 open = newest;
             }
             if (onwards && before == null) {
@@ -81,9 +96,25 @@ final class Trail {
         }
     }
 
-    /** Follows the last row. */
-    void finish() {
+    /** Whether a row has gone against the order, whichever hours are meant. */
+    boolean hasStrayed() {
+        return strayedFromMs > Long.MIN_VALUE;
+    }
+
+    /**
+     * Follows the last row.
+     *
+     * @param anyStrayed whether any key has, which is all that speaks for a key with no row beside that hour
+     */
+    void finish(boolean anyStrayed) {
         end(false);
+        long strayedToMs = Long.MAX_VALUE;
+        for (Passage passage = newest; passage != null; passage = passage.earlier) {
+            strayedToMs = Math.min(strayedToMs, passage.strayedToMs);
+            if (strayedToMs < passage.placeMs + NEAR_MS || (anyStrayed && passage.standsAlone())) {
+                passage.distrust();
+            }
+        }
     }
 
     private void end(boolean left) {

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
 class MisreadTextTest {
     private static final String HEADER = "ts,device,load\n";
+    private static final String NOT_IN_ORDER = "not in the order that the option repeated-hour states";
     private static final String OBJECT = "{\"ts\":1,\"device\":\"a\",\"load\":1}";
 
     private final List<Text> texts = new ArrayList<>();
@@ -322,6 +323,9 @@ class MisreadTextTest {
                 "01:58=1 01:59=2 02:00=3 02:02=4 02:01=5 02:03=6",
                 "02:56=1 02:58=2 02:57=3 02:59=4 03:00=5",
                 "02:10:01=1 02:10:00=2",
+                "01:30=1 01:45=1 02:00=1 02:15=2 02:30=3 02:00=5 02:45=4",
+                "00:10=1 00:40=1 01:10=1 01:40=1 02:10=2 02:09=4 02:40=3 02:41=5 03:10=6",
+                "00:00=1 00:45=1 01:30=1 02:15=2 02:46=4 02:59=3 03:30=5",
                 "01:15=1 01:30=1 01:45=2 02:00=3 02:30=4 02:15=5 02:45=6",
                 "00:30=1 01:00=1 01:30=2 02:30=3 02:00=4 02:00=5 02:30=6 03:00=7"
             })
@@ -331,6 +335,70 @@ class MisreadTextTest {
         texts.clear();
         order = RepeatedHour.NEWEST_FIRST;
         assertWholeHourIsInDoubt(String.join(" ", List.of(rows.split(" ")).reversed()));
+    }
+
+    /** The other way round, shuffled, and with a row out of place before that hour, across its edge and after it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "03:25=5 02:40=4 02:55=3 02:10=2 01:25=1",
+                "03:00=4 02:00:23=3 02:00=2 01:00=1",
+                "01:00=1 02:30=3 02:10=2 04:00=5 03:00=4",
+                "01:00=2 00:00=1 02:30=4 02:10=3 03:00=5",
+                "00:30=1 01:00=1 01:30=1 02:00=2 01:45=1",
+                "01:30=1 02:30=3 02:10=2 03:00=4 04:00=5 05:00=7 04:30=6"
+            })
+    void aKeyThatGoesAgainstTheStatedOrderHasNoRowPlaced(String rows) throws IOException {
+        for (RepeatedHour stated : List.of(RepeatedHour.OLDEST_FIRST, RepeatedHour.NEWEST_FIRST)) {
+            order = stated;
+            String text = stated == RepeatedHour.OLDEST_FIRST
+                    ? rows
+                    : String.join(" ", List.of(rows.split(" ")).reversed());
+            texts.clear();
+            assertWholeHourIsInDoubt(text);
+            texts.clear();
+            assertThat(readAutumn(text).invalid()).allMatch(run -> run.detail().contains(NOT_IN_ORDER));
+        }
+    }
+
+    @Test
+    void aKeyWithRowsOnlyInThatHourIsNotPlacedIfOthersGoAgainstTheOrder() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        Chunk chunk = read(CSV, HEADER + """
+                2026-10-25 03:00,b,1
+                2026-10-25 02:50,a,1
+                2026-10-25 02:05,a,1
+                2026-10-25 02:40,a,1
+                2026-10-25 01:00,b,1
+                """);
+        assertThat(timesInUtc(chunk)).containsExactly("02:00", "23:00");
+        assertThat(chunk.invalid()).allMatch(run -> run.detail().contains(NOT_IN_ORDER));
+    }
+
+    @Test
+    void rowsOutOfOrderOnOtherDaysOrOfOtherKeysRaiseNoDoubt() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        Chunk chunk = read(CSV, HEADER + """
+                2026-10-20 12:01,a,1
+                2026-10-20 12:00,a,1
+                2026-10-25 01:50,a,1
+                2026-10-25 01:55,b,1
+                2026-10-25 01:54,b,1
+                2026-10-25 02:30,a,1
+                2026-10-25 02:10,a,1
+                2026-10-25 02:50,a,1
+                2026-10-25 03:30,a,1
+                2026-10-30 12:01,a,1
+                2026-10-30 12:00,a,1
+                """);
+        assertThat(chunk.invalid()).isEmpty();
+        assertThat(timesInUtc(chunk)).containsSequence("00:30", "01:10", "01:50");
+    }
+
+    @Test
+    void bothHoursSortedByLocalTimeAreNotTakenForTheFirst() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        assertWholeHourIsInDoubt("01:00=1 01:15=1 01:30=1 01:45=1 02:00=1 02:01=2 02:15=1 02:16=2 02:30=1 02:45=1");
     }
 
     @Test
