@@ -1,7 +1,7 @@
 package io.surety.backup;
 
-import io.surety.control.ControlView;
 import io.surety.control.catalog.Backups;
+import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;

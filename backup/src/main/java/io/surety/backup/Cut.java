@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * @param kept empty if the cluster has never kept a message
  */
 public record Cut(long clusterId, long atMs, ControlSnapshot control, List<OfPartition> partitions, List<OfKept> kept) {
-    /** See {@link io.surety.ingest.PartitionImage}. */
+    /** See {@link io.surety.ingest.replica.PartitionImage}. */
     public record OfPartition(
             FeedId blocks, Capture capture, long closedThrough, Spills.Range spills, SortedMap<Long, Long> netLoans) {}
 

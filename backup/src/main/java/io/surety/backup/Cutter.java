@@ -1,7 +1,6 @@
 package io.surety.backup;
 
 import io.surety.control.ControlSnapshot;
-import io.surety.control.ControlView;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
@@ -10,6 +9,7 @@ import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;

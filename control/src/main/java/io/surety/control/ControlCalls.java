@@ -38,8 +38,8 @@ public final class ControlCalls {
     public record Survive(Redundancy redundancy, Request request) {}
 
     /** Nodes to remove, and how many had been removed when that was found safe. Null if they are banned already. */
-    record Remove(List<String> nodes, @Nullable Integer removedBefore) {
-        static Remove ordered(List<String> nodes) {
+    public record Remove(List<String> nodes, @Nullable Integer removedBefore) {
+        public static Remove ordered(List<String> nodes) {
             return new Remove(nodes, null);
         }
     }
@@ -65,8 +65,8 @@ public final class ControlCalls {
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_SESSIONS = edit("place-sessions", Codec.BOOLEAN);
-    static final Method<Boolean, Long> PROVE_LEAD = edit("prove-lead", Codec.BOOLEAN);
-    static final Method<Remove, Long> REMOVE_NODES = edit("remove-nodes", Codec.json(Remove.class));
+    public static final Method<Boolean, Long> PROVE_LEAD = edit("prove-lead", Codec.BOOLEAN);
+    public static final Method<Remove, Long> REMOVE_NODES = edit("remove-nodes", Codec.json(Remove.class));
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Survive, Long> SURVIVE = edit("survive", Codec.json(Survive.class));
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
@@ -88,15 +88,15 @@ public final class ControlCalls {
             new Method<>("decided", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
 
     /** Asked of any control replica, by a control node: its state, once that is newer than the given version. */
-    static final Method<Long, ControlState.Update> WATCH =
+    public static final Method<Long, ControlState.Update> WATCH =
             new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
 
     /** Asked of any node, by one whose controllers do not answer and may all have moved: its copy of the state. */
-    static final Method<Long, ControlState.Update> PEEK =
+    public static final Method<Long, ControlState.Update> PEEK =
             new Method<>("control.peek", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
 
     /** Asked of any node: replies once it acts on the given version. */
-    static final Method<Long, Boolean> CATCH_UP =
+    public static final Method<Long, Boolean> CATCH_UP =
             new Method<>("control.catch-up", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
 
     /** Any replica answers it at once. */

@@ -82,28 +82,28 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
      */
     public record Decision(FeedId feed, Span span, boolean closed) {}
 
-    ControlMachine(ControlState founding, WorkerLoop loop, FeedStore store, Runnable onStateChange) {
+    public ControlMachine(ControlState founding, WorkerLoop loop, FeedStore store, Runnable onStateChange) {
         this.state = founding;
         this.loop = loop;
         this.store = store;
         this.onStateChange = onStateChange;
     }
 
-    static byte[] update(ControlState.Update update) {
+    public static byte[] update(ControlState.Update update) {
         ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(UPDATE);
         UPDATE_CODEC.write(out, update);
         return out.toBytes();
     }
 
     /** A command that takes all of its decisions, or none. */
-    static byte[] decide(List<Decision> decisions) {
+    public static byte[] decide(List<Decision> decisions) {
         ByteWriter out =
                 new ByteWriter().putByte(FORMAT_VERSION).putByte(DECIDE).putVarint(decisions.size());
         decisions.forEach(decision -> decision.span.write(decision.feed.write(out.putBoolean(decision.closed))));
         return out.toBytes();
     }
 
-    static byte[] record(Entry entry) {
+    public static byte[] record(Entry entry) {
         ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(RECORD);
         Entry.CODEC.write(out, entry);
         return out.toBytes();
@@ -135,7 +135,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         return new ControlSnapshot(out.toBytes(), through);
     }
 
-    History history() {
+    public History history() {
         return history;
     }
 
@@ -149,7 +149,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     }
 
     /** By task id, the newest slide that a decision has shown every partition to have closed. */
-    SortedMap<Long, Long> closedThrough() {
+    public SortedMap<Long, Long> closedThrough() {
         SortedMap<Long, Long> closed = new TreeMap<>();
         decided.values().forEach(entry -> closed.merge(entry.feed.id().owner(), entry.closedThrough, Math::max));
         return closed;
@@ -159,11 +159,11 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         return of(feed).feed;
     }
 
-    List<Feed> feeds() {
+    public List<Feed> feeds() {
         return decided.values().stream().map(entry -> entry.feed).toList();
     }
 
-    void deleteFeeds() {
+    public void deleteFeeds() {
         deleted = true;
         Stream.concat(decided.values().stream(), arriving.values().stream()).forEach(entry -> entry.feed.delete());
     }

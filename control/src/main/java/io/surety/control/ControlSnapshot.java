@@ -1,10 +1,8 @@
 package io.surety.control;
 
-import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ControlState;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Codec;
-import io.surety.mesh.Leaders;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;
 import io.surety.protocol.bytes.ByteReader;
@@ -34,13 +32,6 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
     public static final Method<Boolean, ControlSnapshot> TAKE =
             new Method<>("backup.control", Network.Lane.URGENT, Codec.BOOLEAN, CODEC);
 
-    static void serve(Leaders.Office office, ControlReplica replica) {
-        office.serve(PIN, id -> replica.edit(draft -> Backups.pin(draft, id)));
-        office.serve(RENEW, id -> replica.edit(draft -> Backups.renew(draft, id)));
-        office.serve(RELEASE, id -> replica.edit(draft -> Backups.release(draft, id)));
-        office.serve(TAKE, _ -> of(replica.machine()));
-    }
-
     public ControlState state() {
         ControlState.Update whole = readState(new ByteReader(bytes));
         return whole.with(Objects.requireNonNull(whole.map()));
@@ -65,7 +56,7 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
         return ControlMachine.UPDATE_CODEC.read(snapshot);
     }
 
-    private static CompletableFuture<ControlSnapshot> of(ControlMachine machine) {
+    public static CompletableFuture<ControlSnapshot> of(ControlMachine machine) {
         SortedMap<String, Long> decided = new TreeMap<>();
         machine.feeds().forEach(feed -> decided.put(feed.id().toString(), machine.decidedThrough(feed.id())));
         return machine.snapshot().thenApply(bytes -> new ControlSnapshot(bytes, decided));

@@ -50,12 +50,12 @@ public final class HeldSlides {
     private final Supplier<ClusterMap> currentMap;
     private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
 
-    HeldSlides(Clock clock, Supplier<ClusterMap> currentMap) {
+    public HeldSlides(Clock clock, Supplier<ClusterMap> currentMap) {
         this.currentMap = currentMap;
         this.clock = clock;
     }
 
-    void hear(Notice notice) {
+    public void hear(Notice notice) {
         long nowMs = clock.monotonicMs();
         SortedMap<Integer, Heard> heard = byStream.computeIfAbsent(notice.streamId, _ -> new TreeMap<>());
         if (notice.hold != null) {
@@ -96,14 +96,14 @@ public final class HeldSlides {
     }
 
     /** Whether a hold is reason enough for a task to be late, given how far its results are decided. */
-    boolean explainsDelay(long streamId, long decided) {
+    public boolean explainsDelay(long streamId, long decided) {
         List<Heard> recent = heardWithin(CATCH_UP_MS, streamId);
         return !recent.isEmpty()
                 && recent.stream().anyMatch(heard -> heard.ended || heard.hold.first() <= decided + MOST_SLIDES_BEHIND);
     }
 
     /** By the name of each stream that holds slides. */
-    SortedMap<String, ClusterStatus.Held> status(ClusterMap map) {
+    public SortedMap<String, ClusterStatus.Held> status(ClusterMap map) {
         SortedMap<String, ClusterStatus.Held> held = new TreeMap<>();
         for (StreamEntry stream : map.streams()) {
             SortedMap<Integer, Hold> holds = new TreeMap<>();
@@ -137,7 +137,7 @@ public final class HeldSlides {
     }
 
     /** Called after every survey. */
-    void forgetOld() {
+    public void forgetOld() {
         byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
         byStream.values().removeIf(Map::isEmpty);
     }

@@ -33,7 +33,7 @@ public record NodeReport(
         SortedMap<Long, String> stopped,
         NodeLoad load,
         @Nullable List<Holding> holdings) {
-    static final long PATIENCE_MS = 3_000;
+    public static final long PATIENCE_MS = 3_000;
 
     private static final Codec<NodeSize> SIZE = new Codec<>(
             (out, size) -> out.putVarint(size.heapBytes())

@@ -1,7 +1,7 @@
 package io.surety.control;
 
 import io.surety.dataflow.feed.FeedId;
-import io.surety.ingest.Traffic;
+import io.surety.ingest.replica.Traffic;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;

@@ -1,2 +1,2 @@
-/** The control group, its leader, and each node's view of it. */
+/** The control group: its replicated state, and what nodes ask of it. Its leader runs the {@code controller}. */
 package io.surety.control;

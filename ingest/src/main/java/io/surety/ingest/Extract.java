@@ -67,12 +67,12 @@ public record Extract(long after, int skipped, long through, boolean more, List<
     }
 
     /** All that some keys have in one slide. */
-    static List<byte[]> wholeSlide(BlockSource source, HashRange keys, long slide) {
+    public static List<byte[]> wholeSlide(BlockSource source, HashRange keys, long slide) {
         return of(source, keys, slide - 1, 0, slide, Integer.MAX_VALUE).batches;
     }
 
     /** The routing hash of a key in a partition's table. */
-    static long hashOf(BlockSource source, int keyId) {
+    public static long hashOf(BlockSource source, int keyId) {
         return isText(source.schema(), 0)
                 ? Routing.hashOf(source.keys().stringPart(keyId, 0))
                 : Routing.hashOf(source.keys().longPart(keyId, 0));

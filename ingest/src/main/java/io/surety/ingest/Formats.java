@@ -10,53 +10,53 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The parts that this module's binary formats share. */
-final class Formats {
+public final class Formats {
     /** Of entries and snapshots. */
-    static final int VERSION = 6;
+    public static final int VERSION = 6;
 
-    /** The first in which slides that are not held go to disk too, and the oldest have their {@link Headway}. */
-    static final int ANY_SPILLS = 6;
+    /** The first in which slides that are not held go to disk too, and the oldest have their {@code Headway}. */
+    public static final int ANY_SPILLS = 6;
 
     /** The first whose open readings sit at their keys' ids, and whose imports come in the order of those. */
-    static final int TILES = 6;
+    public static final int TILES = 6;
 
     /** The first in which held slides can close early. */
-    static final int EARLY_CLOSES = 6;
-    /** The first with {@link RefusedRows}. */
-    static final int REFUSED_ROWS = 6;
+    public static final int EARLY_CLOSES = 6;
+    /** The first with {@code RefusedRows}. */
+    public static final int REFUSED_ROWS = 6;
 
     /** The first whose leader logs each close under an {@code outage}. Before it every replica decided by one rule. */
-    static final int LOGGED_CLOSES = 6;
+    public static final int LOGGED_CLOSES = 6;
 
-    /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
-    static final int SETTLED_TERMS = 5;
+    /** The first with tentative terms, a full {@code Stamp} and {@code AwaitedLoans}. Older entries replay by their own rules. */
+    public static final int SETTLED_TERMS = 5;
 
     /** The first that frees dead keys, which changes the ids of later ones. */
-    static final int FREED_KEYS = 5;
+    public static final int FREED_KEYS = 5;
 
     /** The first that holds the slides of a young partition, and its silences. */
-    static final int SILENCES = 5;
+    public static final int SILENCES = 5;
 
     /** The first in which held readings go to disk. */
-    static final int SPILLS = 5;
+    public static final int SPILLS = 5;
 
     /** The first whose snapshots say how much heap they need. */
-    static final int SIZED_SNAPSHOTS = 5;
+    public static final int SIZED_SNAPSHOTS = 5;
 
     /** The first whose entries limit the open seconds. */
-    static final int LIMITED_SECONDS = 5;
+    public static final int LIMITED_SECONDS = 5;
 
     /** It has no timing in its terms, and no held slides. */
-    static final int OLDEST_VERSION = 3;
+    public static final int OLDEST_VERSION = 3;
 
     private Formats() {}
 
-    static <T> void writeList(ByteWriter out, List<T> items, Consumer<T> writeItem) {
+    public static <T> void writeList(ByteWriter out, List<T> items, Consumer<T> writeItem) {
         out.putVarint(items.size());
         items.forEach(writeItem);
     }
 
-    static <T> List<T> readList(ByteReader in, Function<ByteReader, T> readItem) {
+    public static <T> List<T> readList(ByteReader in, Function<ByteReader, T> readItem) {
         List<T> items = new ArrayList<>();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             items.add(readItem.apply(in));
@@ -64,7 +64,7 @@ final class Formats {
         return items;
     }
 
-    static void writeTerms(ByteWriter out, List<Terms> terms) {
+    public static void writeTerms(ByteWriter out, List<Terms> terms) {
         writeList(out, terms, each -> {
             out.putSigned(each.fromSlide()).putVarint(each.readingsPerSlide()).putBoolean(each.timing() != null);
             if (each.timing() != null) {
@@ -74,7 +74,7 @@ final class Formats {
         });
     }
 
-    static List<Terms> readTerms(ByteReader in, int version) {
+    public static List<Terms> readTerms(ByteReader in, int version) {
         return readList(
                 in,
                 _ -> new Terms(
@@ -85,7 +85,7 @@ final class Formats {
                         version < SETTLED_TERMS ? 0 : in.getCount(Integer.MAX_VALUE)));
     }
 
-    static BlockStore.Kinds openKindsIn(int version) {
+    public static BlockStore.Kinds openKindsIn(int version) {
         if (version >= TILES) {
             return BlockStore.Kinds.ALL;
         }
@@ -93,12 +93,12 @@ final class Formats {
     }
 
     /** Of an entry or a snapshot. */
-    static int readVersion(ByteReader in, String what) {
+    public static int readVersion(ByteReader in, String what) {
         int version = in.getByte();
         return version >= OLDEST_VERSION && version < VERSION ? version : require(version, VERSION, what);
     }
 
-    static void requireVersion(ByteReader in, int expected, String what) {
+    public static void requireVersion(ByteReader in, int expected, String what) {
         var _ = require(in.getByte(), expected, what);
     }
 

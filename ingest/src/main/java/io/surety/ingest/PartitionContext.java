@@ -11,7 +11,7 @@ public interface PartitionContext {
     /** The stream's clock in epoch milliseconds, or Long.MIN_VALUE while this node cannot tell. */
     long clockMs();
 
-    /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
+    /** Whether the clock moves by itself. If not, {@code Partition#sync} is called when it has moved. */
     boolean wallClock();
 
     /** A restore has given up the slides up to this one, so none of them is held, and no key owes what it did before. */
@@ -27,7 +27,7 @@ public interface PartitionContext {
     /** Called when a batch is pushed back because the partition's heap is full. */
     default void refusedForRoom() {}
 
-    /** The slides up to this one are to close, whatever a manual clock says. {@link Partition#sync} is called when it has grown. */
+    /** The slides up to this one are to close, whatever a manual clock says. {@code Partition#sync} is called when it has grown. */
     default long sealedThrough() {
         return Long.MIN_VALUE;
     }
@@ -54,10 +54,10 @@ public interface PartitionContext {
     /** The numbers of the partitions that answer for some slide past this one. */
     List<Integer> partitionsAfter(long slide);
 
-    /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
+    /** Calls {@code Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
     CompletableFuture<byte[]> borrow(int partition, byte[] request);
 
-    /** Calls {@link Partition#answer} at the leader of another partition of the stream. May fail. */
+    /** Calls {@code Partition#answer} at the leader of another partition of the stream. May fail. */
     default CompletableFuture<RollCall.Answer> callRoll(int partition, RollCall call) {
         return CompletableFuture.failedFuture(SuretyException.unavailable("partition " + partition + " is unknown"));
     }

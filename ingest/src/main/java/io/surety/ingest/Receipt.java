@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param elsewhere the rows, ascending, whose slides are its parent's or its children's. They have no verdict yet,
  *     though {@code verdicts} shows them as saved.
- * @param sentBack likewise, the rows that their sender itself must send again: see {@link Partition#forgetRefusals}
+ * @param sentBack likewise, the rows that their sender itself must send again: see {@code Partition#forgetRefusals}
  */
 public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> sentBack) {
     public void write(ByteWriter out) {
@@ -52,15 +52,15 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> 
             this.rows = rows;
         }
 
-        void give(int row, Verdict verdict, String detail) {
+        public void give(int row, Verdict verdict, String detail) {
             verdicts.add(row, verdict, detail);
         }
 
-        void handBack(int row) {
+        public void handBack(int row) {
             elsewhere.add(row);
         }
 
-        void sendBack(int row) {
+        public void sendBack(int row) {
             sentBack.add(row);
         }
 

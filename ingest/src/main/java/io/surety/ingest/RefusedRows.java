@@ -20,10 +20,10 @@ public record RefusedRows(LongList digests) {
     private static final int HASH_BITS = 25;
 
     /** No clock gets this far. */
-    static final long LAST_SLIDE = Long.MAX_VALUE >> HASH_BITS;
+    public static final long LAST_SLIDE = Long.MAX_VALUE >> HASH_BITS;
 
     /** @param id of the row's key, or ABSENT if the batch has the key itself */
-    static long digestOf(ReadingBatch batch, int row, HashKeyTable keys, int id) {
+    public static long digestOf(ReadingBatch batch, int row, HashKeyTable keys, int id) {
         StreamSchema schema = batch.schema();
         long timeMs = batch.longs(schema.timeColumn())[row];
         long hash = mix(timeMs, batch.sequenceOf(row));
@@ -39,11 +39,11 @@ public record RefusedRows(LongList digests) {
         return firstOf(StreamSchema.slideOf(timeMs)) | hash >>> (Integer.SIZE - HASH_BITS);
     }
 
-    static long firstOf(long slide) {
+    public static long firstOf(long slide) {
         return slide << HASH_BITS;
     }
 
-    static long slideOf(long digest) {
+    public static long slideOf(long digest) {
         return digest >> HASH_BITS;
     }
 

@@ -51,7 +51,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
      * Lets new seconds take only so much heap. All partitions are offered the same free heap at once, and a batch that opens
      * a second with each row takes many times what its request was charged.
      */
-    Room withMoreSeconds(StreamSchema schema, int presentSeconds, long heapBytes) {
+    public Room withMoreSeconds(StreamSchema schema, int presentSeconds, long heapBytes) {
         long more = Math.max(LEAST_MORE_SECONDS, heapBytes / bytesPerSecond(schema));
         return new Room(keys, openReadings, (int) Math.min(openSeconds, presentSeconds + more), spillRoom);
     }
@@ -61,11 +61,11 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
         return new Room(keys, openReadings, openSeconds, Math.min(spillRoom, smaller.spillRoom));
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.putInt(keys).putInt(openReadings).putInt(openSeconds).putInt(spillRoom);
     }
 
-    static Room read(ByteReader in, int version) {
+    public static Room read(ByteReader in, int version) {
         int keys = in.getInt();
         int readings = in.getInt();
         return new Room(
@@ -76,17 +76,17 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     }
 
     /** How many open readings some open seconds count as, apart from the readings in them. */
-    static long weightOfSeconds(StreamSchema schema, int seconds) {
+    public static long weightOfSeconds(StreamSchema schema, int seconds) {
         return Math.ceilDiv(Math.max(0, seconds - FREE_SECONDS) * bytesPerSecond(schema), bytesPerOpenReading(schema));
     }
 
     /** How many open readings some tiles count as. A snapshot or a close copies them, at about half their size. */
-    static long weightOfPlaced(StreamSchema schema, long bytes) {
+    public static long weightOfPlaced(StreamSchema schema, long bytes) {
         return Math.ceilDiv(bytes + bytes / 2, bytesPerOpenReading(schema));
     }
 
     /** How many open readings some packed ones count as. */
-    static long weightOfPacked(StreamSchema schema, long bytes) {
+    public static long weightOfPacked(StreamSchema schema, long bytes) {
         return Math.ceilDiv(PACKED_COPIES * bytes, bytesPerOpenReading(schema));
     }
 
@@ -101,7 +101,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     }
 
     /** The heap that {@link #within} allows for so many keys and open readings. */
-    static long bytesOf(StreamSchema schema, int keys, long openReadings) {
+    public static long bytesOf(StreamSchema schema, int keys, long openReadings) {
         return (long) keys * bytesPerKey(schema) + openReadings * bytesPerOpenReading(schema);
     }
 
@@ -114,16 +114,16 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     }
 
     /** The size that spilling goes by. */
-    int least() {
+    public int least() {
         return Math.min(openReadings, spillRoom);
     }
 
     /** Others are offered the same free heap, so this comes early. Where only the formats limit the room, it can wait. */
-    boolean isCrowdedBy(long weight) {
+    public boolean isCrowdedBy(long weight) {
         return weight > Math.min(spillRoom / 2, openReadings / 4 * 3);
     }
 
-    boolean isNearlyFilledBy(long weight) {
+    public boolean isNearlyFilledBy(long weight) {
         return weight > Math.min(spillRoom / 4 * 3, openReadings / 8 * 7);
     }
 
@@ -131,7 +131,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
      * A second is sealed, counted and searched whole, which takes several times its own size. For one reading of each key
      * that is less than the keys hold, so a large fleet may have more.
      */
-    static long readingsOfOneSecond(long openReadings, int keys) {
+    public static long readingsOfOneSecond(long openReadings, int keys) {
         long quarter = openReadings / 4;
         return Math.max(quarter, Math.min(MOST.openReadings / 4, quarter + Math.min(keys, 2 * quarter)));
     }

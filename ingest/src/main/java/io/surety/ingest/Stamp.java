@@ -47,7 +47,7 @@ public record Stamp(Known sent, Known arrived, long arrivedByMs, boolean dated) 
         return read(in, Formats.VERSION);
     }
 
-    static Stamp read(ByteReader in, int version) {
+    public static Stamp read(ByteReader in, int version) {
         return version < Formats.SETTLED_TERMS
                 ? of(in.getLong(), Integer.MAX_VALUE)
                 : new Stamp(

@@ -44,17 +44,17 @@ public record Terms(
     }
 
     /** The terms that a stream has had since so many changes. */
-    static List<Terms> since(List<Terms> all, int changes) {
+    public static List<Terms> since(List<Terms> all, int changes) {
         return all.subList(Math.clamp((long) changes - forgotten(all), 0, all.size()), all.size());
     }
 
     /** Whether one list of a stream's terms is newer than another: it has more of them, or has more of them settled. */
-    static boolean isNewer(List<Terms> one, List<Terms> other) {
+    public static boolean isNewer(List<Terms> one, List<Terms> other) {
         return count(one) == count(other) ? settled(one) > settled(other) : count(one) > count(other);
     }
 
     /** The max_rates that a slide may turn out to have, with 0 for none. */
-    static List<Long> ratesAt(List<Terms> all, long slide) {
+    public static List<Long> ratesAt(List<Terms> all, long slide) {
         List<Long> rates = new ArrayList<>();
         for (Terms terms : all.reversed()) {
             if (terms.fromSlide <= slide) {

@@ -82,7 +82,7 @@ public final class Timetable {
     }
 
     /** Whether a slide is due at a time by one lateness that it may turn out to have, and not by another. */
-    boolean isInDoubt(long slide, long clockMs) {
+    public boolean isInDoubt(long slide, long clockMs) {
         return slide * 1000 + latenesses.get(indexOf(slide)).leastMs <= clockMs && clockMs < dueAtMs(slide);
     }
 
@@ -98,7 +98,7 @@ public final class Timetable {
     }
 
     /** The newest slide that is due at a time and can no longer be held, whether or not earlier ones are open. */
-    long newestLate(long clockMs) {
+    public long newestLate(long clockMs) {
         int index = latenesses.size() - 1;
         long due = Math.floorDiv(clockMs - latenesses.get(index).ms, 1000);
         while (index > 0 && due <= latenesses.get(index).after) {
@@ -109,7 +109,7 @@ public final class Timetable {
     }
 
     /** The newest slide up to which none takes readings at a time, held or not. */
-    long lateThrough(long clockMs) {
+    public long lateThrough(long clockMs) {
         return unheld(dueThrough(clockMs), clockMs);
     }
 

@@ -30,7 +30,7 @@ public record Timing(
         return outage != null && outage.keys() == Outage.Keys.SILENT;
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.putVarint(latenessMs)
                 .putVarint(aheadMs)
                 .putVarint(rememberMs)
@@ -40,7 +40,7 @@ public record Timing(
         }
     }
 
-    static Timing read(ByteReader in) {
+    public static Timing read(ByteReader in) {
         return new Timing(in.getVarint(), in.getVarint(), in.getVarint(), readOutage(in));
     }
 

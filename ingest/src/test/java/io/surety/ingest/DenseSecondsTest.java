@@ -3,6 +3,11 @@ package io.surety.ingest;
 import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
+import io.surety.ingest.log.SentBatch;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.machine.Ruling;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -20,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readings that sit in tiles are charged for those. */
-class DenseSecondsTest implements Partition.Listener {
+class DenseSecondsTest implements PartitionListener {
     private static final StreamSchema SCHEMA = new StreamSchema(
             Stream.concat(PLUGS.columns().stream().limit(3), Stream.of(new Column("load", ColumnType.BIGINT)))
                     .toList(),

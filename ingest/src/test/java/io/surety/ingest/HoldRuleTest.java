@@ -7,6 +7,8 @@ import io.surety.ingest.FleetTrace.Order;
 import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.HoldRule;
 import io.surety.ingest.hold.Roll;
+import io.surety.ingest.leader.Rolls;
+import io.surety.ingest.machine.PartitionMachine;
 import io.surety.protocol.Outage;
 import io.surety.reference.ShortSeconds;
 import java.util.HashSet;

@@ -1,5 +1,9 @@
 package io.surety.ingest;
 
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
+import io.surety.ingest.log.SentBatch;
+import io.surety.ingest.machine.PartitionMachine;
 import io.surety.kernels.WarmUp;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
@@ -21,7 +25,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Times one node's replicas of six partitions, on one thread and a disk in memory. See journal/past-runs.md. */
-final class IngestBenchmark implements Partition.Listener {
+final class IngestBenchmark implements PartitionListener {
     private static final StreamSchema SCHEMA = PlugStream.SCHEMA;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int PARTITIONS = 6;

@@ -2,6 +2,8 @@ package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import java.util.List;

@@ -4,6 +4,8 @@ import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;

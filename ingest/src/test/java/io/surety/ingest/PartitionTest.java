@@ -5,6 +5,12 @@ import static io.surety.ingest.TestStream.plugs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.ingest.leader.Intake;
+import io.surety.ingest.leader.Proposer;
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;

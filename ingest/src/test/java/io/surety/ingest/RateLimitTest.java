@@ -4,6 +4,7 @@ import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.ingest.leader.Borrower;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;

@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.machine.PartitionMachine;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.BlockSource;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.surety.ingest;
 import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Outage;
 import io.surety.protocol.Routing;

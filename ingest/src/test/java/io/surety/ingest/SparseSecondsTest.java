@@ -4,6 +4,11 @@ import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
+import io.surety.ingest.log.SentBatch;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.machine.Ruling;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -21,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An open second takes as much heap as many readings, however few it has. */
-class SparseSecondsTest implements Partition.Listener {
+class SparseSecondsTest implements PartitionListener {
     private static final long HEAP_BYTES = 8 << 20;
     private static final long WEEK_SECONDS = 7 * 86_400;
     private static final int SECONDS = 40_000;

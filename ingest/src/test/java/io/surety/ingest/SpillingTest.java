@@ -4,6 +4,8 @@ import static io.surety.ingest.TestStream.PLUGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;

@@ -2,6 +2,14 @@ package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.log.Command;
+import io.surety.ingest.log.Entry;
+import io.surety.ingest.log.LoanReply;
+import io.surety.ingest.log.LoanRequest;
+import io.surety.ingest.log.Tally;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.machine.Ruling;
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;

@@ -3,6 +3,8 @@ package io.surety.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.ingest.machine.TableExtracts;
+import io.surety.ingest.replica.Partition;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.HashRange;

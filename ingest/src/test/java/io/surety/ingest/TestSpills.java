@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.ingest.replica.SpillPlace;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.SlideLog;
 import java.util.concurrent.CompletableFuture;
@@ -7,8 +8,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The spills of a replica with no peers. */
-record TestSpills(Supplier<SlideLog> opened) implements SpillPlace {
-    static SlideLog unwanted() {
+public record TestSpills(Supplier<SlideLog> opened) implements SpillPlace {
+    public static SlideLog unwanted() {
         throw new AssertionError("a partition that holds nothing has no spills");
     }
 

@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.ingest.hold.RollCall;
+import io.surety.ingest.replica.Partition;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -16,7 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** All the partitions of a stream, on one simulated machine, with the context that a cluster would give them. */
-final class TestStream implements PartitionContext, Partition.Listener {
+final class TestStream implements PartitionContext, PartitionListener {
     /** Columns ts, home, plug and load. */
     static final StreamSchema PLUGS = new StreamSchema(
             List.of(

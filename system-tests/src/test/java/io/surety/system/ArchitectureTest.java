@@ -115,7 +115,7 @@ class ArchitectureTest {
 
     private static final DescribedPredicate<JavaClass> IN_NODE = describe(
             "are in a layered module of a node",
-            type -> List.of("dataflow", "control", "cluster").contains(moduleOf(type)));
+            type -> List.of("ingest", "dataflow", "control", "cluster").contains(moduleOf(type)));
 
     private static String moduleOf(JavaClass type) {
         return MAY_USE.keySet().stream()

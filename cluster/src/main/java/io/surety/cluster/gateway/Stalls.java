@@ -1,8 +1,8 @@
 package io.surety.cluster.gateway;
 
 import io.surety.api.StreamsView;
-import io.surety.control.ControlView;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.view.ControlView;
 import io.surety.mesh.Links;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,9 +1,9 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.partition.AwaitedSlides;
-import io.surety.control.ControlView;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Links;
 import io.surety.protocol.ErrorCode;

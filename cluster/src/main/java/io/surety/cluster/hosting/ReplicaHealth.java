@@ -2,8 +2,8 @@ package io.surety.cluster.hosting;
 
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
-import io.surety.control.ControlReplica;
 import io.surety.control.catalog.Part;
+import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.dataflow.load.NodeLoad;

@@ -4,7 +4,7 @@ import io.surety.cluster.services.PartitionCalls;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.host.Guards;
-import io.surety.ingest.Partition;
+import io.surety.ingest.replica.Partition;
 import io.surety.mesh.Async;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;

@@ -6,7 +6,7 @@ import io.surety.dataflow.host.Inlet;
 import io.surety.dataflow.host.PulledInlet;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.ingest.Extract;
-import io.surety.ingest.Partition;
+import io.surety.ingest.replica.Partition;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import io.surety.mesh.Nudge;

@@ -3,7 +3,7 @@ package io.surety.cluster.partition;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
-import io.surety.ingest.Partition;
+import io.surety.ingest.replica.Partition;
 import io.surety.mesh.ClusterClock;
 import io.surety.platform.Loop;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.surety.cluster.partition;
 
 import io.surety.dataflow.host.LocalBlocks;
-import io.surety.ingest.Partition;
+import io.surety.ingest.replica.Partition;
 import io.surety.storage.block.BlockSource;
 
 /** A partition's replica, as the operators beside it see it. */

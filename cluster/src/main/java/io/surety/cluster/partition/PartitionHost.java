@@ -21,9 +21,10 @@ import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Weight;
 import io.surety.dataflow.load.Work;
 import io.surety.ingest.Extract;
-import io.surety.ingest.Partition;
-import io.surety.ingest.Traffic;
+import io.surety.ingest.PartitionListener;
 import io.surety.ingest.hold.EarlySlide;
+import io.surety.ingest.replica.Partition;
+import io.surety.ingest.replica.Traffic;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
@@ -40,7 +41,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
-public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
+public final class PartitionHost implements Hosted, Feed.Owner, PartitionListener {
     /** Long enough to even out fleets that report once a minute. */
     private static final int WEIGHED_SLIDES = 60;
 

@@ -4,7 +4,7 @@ import io.surety.cluster.services.FailedSlides;
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
-import io.surety.ingest.Partition;
+import io.surety.ingest.replica.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.RowChanges;

@@ -4,7 +4,7 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedPaths;
-import io.surety.ingest.SpillPlace;
+import io.surety.ingest.replica.SpillPlace;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;

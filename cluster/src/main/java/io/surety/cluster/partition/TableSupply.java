@@ -7,7 +7,7 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.dataflow.host.PulledInlet;
 import io.surety.ingest.Extract;
-import io.surety.ingest.TableExtracts;
+import io.surety.ingest.machine.TableExtracts;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
 import io.surety.operators.graph.Parcel;

@@ -1,7 +1,7 @@
 package io.surety.cluster.results;
 
-import io.surety.control.ControlView;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.view.ControlView;
 
 /** Whether a view or a subscriber is at a task's newest results, or back in its history. Safe on any loop. */
 final class Recency {

@@ -1,10 +1,10 @@
 package io.surety.cluster.root;
 
 import io.surety.api.NodeAddress;
-import io.surety.control.ControlReplica;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Overload;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.controller.ControlReplica;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
 import java.time.Instant;

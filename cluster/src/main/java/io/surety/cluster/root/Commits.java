@@ -2,7 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlMachine;
-import io.surety.control.ControlReplica;
+import io.surety.control.controller.ControlReplica;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.surety.cluster.root;
 
-import io.surety.control.ControlReplica;
 import io.surety.control.DecidedRun;
 import io.surety.control.InputFlaw;
 import io.surety.control.ResultHeader;
@@ -10,6 +9,7 @@ import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
+import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.OperatorSpec;

@@ -1,9 +1,9 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.services.RangeCalls;
-import io.surety.control.ControlReplica;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.platform.Loop;

@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
-import io.surety.control.ControlReplica;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
+import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;
 import io.surety.mesh.Defects;

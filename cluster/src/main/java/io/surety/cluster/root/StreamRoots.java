@@ -1,11 +1,11 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.services.NodeServices;
-import io.surety.control.ControlReplica;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
+import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.load.Work;
 import io.surety.mesh.Nudge;

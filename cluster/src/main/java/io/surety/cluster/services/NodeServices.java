@@ -1,6 +1,6 @@
 package io.surety.cluster.services;
 
-import io.surety.control.ControlView;
+import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.host.Hosting;

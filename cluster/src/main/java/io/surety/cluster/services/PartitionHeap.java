@@ -1,8 +1,8 @@
 package io.surety.cluster.services;
 
-import io.surety.control.ControlView;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Links;

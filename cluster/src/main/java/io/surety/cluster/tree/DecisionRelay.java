@@ -1,7 +1,7 @@
 package io.surety.cluster.tree;
 
-import io.surety.control.ControlView;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Async;

@@ -1,7 +1,7 @@
 package io.surety.cluster.tree;
 
-import io.surety.control.ControlView;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Async;

@@ -1,6 +1,6 @@
 package io.surety.control.catalog;
 
-import io.surety.ingest.Traffic;
+import io.surety.ingest.replica.Traffic;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.Comparator;
 import java.util.List;

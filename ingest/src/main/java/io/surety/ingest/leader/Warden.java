@@ -1,0 +1,226 @@
+package io.surety.ingest.leader;
+
+import io.surety.ingest.Hold;
+import io.surety.ingest.PartitionContext;
+import io.surety.ingest.hold.Backlog;
+import io.surety.ingest.hold.Debts;
+import io.surety.ingest.hold.HoldRule;
+import io.surety.ingest.hold.Rhythms;
+import io.surety.ingest.hold.Roll;
+import io.surety.ingest.hold.SilentHold;
+import io.surety.ingest.hold.SilentHomes;
+import io.surety.ingest.log.Command;
+import io.surety.ingest.machine.PartitionMachine;
+import io.surety.platform.Loop;
+import io.surety.protocol.Outage;
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.BlockStore;
+import org.jspecify.annotations.Nullable;
+
+/** For one term as leader under a stream's {@code outage}, decides whether each second that is due closes or is held, and logs that. */
+final class Warden {
+    /** In keys and readings. A long hold is let go over several entries, each of which takes some milliseconds to decide. */
+    private static final int MOST_WORK_A_CLOSE = 1 << 20;
+
+    private static final int LEAST_WORK_A_SLIDE = 1 << 10;
+
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final BlockStore store;
+    private final Proposer proposer;
+    private final Runnable onCommit;
+    private final Rolls rolls;
+    private final Inquiry inquiry;
+    private final EarlyCloser earlyCloser;
+    private final long ledSinceMs;
+    private @Nullable Hold hold;
+
+    /** The slide that was last found short, and when it was first found not to be, or Long.MAX_VALUE. */
+    private long shortSlide = Long.MIN_VALUE;
+
+    private long shortUntilMs;
+    private long wakeAtMs = Long.MAX_VALUE;
+    private boolean busy;
+    private boolean stopped;
+
+    /** @param onCommit is to call {@link #review} again */
+    Warden(Loop loop, PartitionContext context, PartitionMachine machine, Proposer proposer, Runnable onCommit) {
+        this.onCommit = onCommit;
+        this.context = context;
+        this.machine = machine;
+        this.proposer = proposer;
+        store = machine.store();
+        rolls = new Rolls(context, machine);
+        inquiry = new Inquiry(loop, context, machine, rolls);
+        earlyCloser = new EarlyCloser(context, machine, proposer, rolls);
+        ledSinceMs = context.clockMs();
+    }
+
+    @Nullable
+    Hold hold() {
+        return hold;
+    }
+
+    /** When the oldest held second will close if no more readings come, or Long.MAX_VALUE while it is short or held up. */
+    long wakeAtMs() {
+        return wakeAtMs;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Call it when a second comes due, and often while one is held. */
+    void review() {
+        long nowMs = context.clockMs();
+        if (stopped || nowMs == Long.MIN_VALUE) {
+            return;
+        }
+        Outage outage = machine.timing().outage();
+        long next = store.closedThrough() + 1;
+        long due = machine.closableThrough(nowMs);
+        SilentHold silent = machine.early().present();
+        if (silent != null) {
+            earlyCloser.closeNext(false, onCommit);
+            // Once the oldest second is no longer short, closing for good is quicker.
+            if (hold != null && wakeAtMs == Long.MAX_VALUE) {
+                earlyCloser.settleDrained(silent);
+            }
+        }
+        if (outage == null || due < next) {
+            hold = null;
+        } else if (!busy && next > machine.lateThrough()) {
+            if (next <= context.givenUpThrough()) {
+                commit(new Command.Close(Math.min(due, context.givenUpThrough())));
+            } else {
+                examine(next, outage, nowMs);
+            }
+        }
+        context.holds(hold);
+    }
+
+    private void examine(long slide, Outage outage, long nowMs) {
+        busy = true;
+        long appliedMs = machine.clockMs();
+        Debts debts = rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs);
+        inquiry.judge(debts, outage.below(), outcome -> {
+            busy = false;
+            if (!stopped && slide > Math.max(store.closedThrough(), machine.lateThrough())) {
+                decide(debts, outage, outcome, nowMs, appliedMs);
+            }
+        });
+    }
+
+    /** @param appliedMs the outcome has seen every batch that came before this time */
+    private void decide(Debts debts, Outage outage, Inquiry.Outcome outcome, long nowMs, long appliedMs) {
+        long slide = debts.second().slide();
+        if (outcome.isShort() && appliedMs < machine.timetable().dueAtMs(slide)) {
+            commit(new Command.Sync());
+            return;
+        }
+        if (outcome.isShort() && outcome.sure()) {
+            noteShort(slide, nowMs);
+        } else if (!outcome.isShort()) {
+            shortUntilMs = Math.min(shortUntilMs, nowMs);
+        }
+        wakeAtMs = outcome.isShort() ? Long.MAX_VALUE : closesAtMs(slide, outcome, outage.below());
+        if (wakeAtMs <= appliedMs) {
+            commit(new Command.Close(lastReadyAfter(slide, outage.below(), nowMs)));
+        } else if (wakeAtMs <= nowMs) {
+            commit(new Command.Sync());
+        } else {
+            SilentHold silent = machine.early().present();
+            if (silent == null && outcome.isShort()) {
+                earlyCloser.closeNext(
+                        !SilentHomes.explain(outcome.own()) && !SilentHomes.explain(outcome.all()), onCommit);
+            }
+            Roll own = outcome.own();
+            hold = new Hold(
+                    slide,
+                    machine.closableThrough(nowMs),
+                    own.readings(),
+                    Math.round(own.before().mean()),
+                    outcome.isShort() ? own.keys().owing() : 0,
+                    silent == null
+                            ? debts.owingHomes()
+                            : silent.awaitedPast(slide - 1).size(),
+                    slide * 1000 + outage.latenessMs());
+            context.holds(hold);
+        }
+    }
+
+    private void noteShort(long slide, long nowMs) {
+        shortSlide = slide;
+        shortUntilMs = Long.MAX_VALUE;
+        if (StreamSchema.slideOf(nowMs) > backlog().heldThrough()) {
+            proposer.hurry(new Command.Await(StreamSchema.slideOf(nowMs)), _ -> {}, _ -> {});
+        }
+    }
+
+    /** Of a second that is not short. */
+    private long closesAtMs(long slide, Inquiry.Outcome outcome, double below) {
+        if (machine.allowances().isRefusing(slide)) {
+            return Long.MIN_VALUE;
+        }
+        if (context.isHeldUp(slide)) {
+            return Long.MAX_VALUE;
+        }
+        long fromMs = lastGainMs(slide, outcome.own(), outcome.all(), below);
+        if (slide == shortSlide) {
+            fromMs = Math.max(fromMs, shortUntilMs);
+        }
+        // Senders could not get through while there was no leader, whatever the rest of the stream has.
+        long latenessMs = machine.timetable().latenessMs(slide);
+        boolean longUnled = ledSinceMs > machine.timetable().dueAtMs(slide) + latenessMs;
+        if (backlog().isAwaitedIn(slide)
+                || ((outcome.mayLack() || longUnled) && outcome.own().readings() == 0)) {
+            fromMs = Math.max(fromMs, ledSinceMs);
+        }
+        return fromMs + latenessMs;
+    }
+
+    private long lastGainMs(long slide, Roll own, Roll all, double below) {
+        boolean mayBeNext = backlog().isAwaitedIn(slide) && !HoldRule.looksWhole(own, below);
+        return Math.max(backlog().gainedAtMs(slide), mayBeNext ? all.backlogAtMs() : Long.MIN_VALUE);
+    }
+
+    /** The last of the seconds that can close together with one. */
+    private long lastReadyAfter(long slide, double below, long nowMs) {
+        long due = machine.closableThrough(nowMs);
+        if (due <= slide
+                || (slide < backlog().heldThrough()
+                        && nowMs < ledSinceMs + machine.timing().latenessMs())) {
+            return slide;
+        }
+        Rhythms rhythms = machine.holds().habits().rhythms().copy();
+        long last = slide;
+        for (long work = 0; last < due && work < MOST_WORK_A_CLOSE; last++) {
+            rhythms.learnThrough(last, store, (_, _) -> {});
+            long next = last + 1;
+            Debts debts = rolls.debts(next, next, rhythms, nowMs);
+            Roll own = rolls.of(debts);
+            if (context.isHeldUp(next)
+                    || !inquiry.isPlainlyWhole(debts, own, below)
+                    || lastGainMs(next, own, own, below) + machine.timetable().latenessMs(next) > machine.clockMs()) {
+                break;
+            }
+            work += LEAST_WORK_A_SLIDE + own.fleet().keys() + own.readings();
+        }
+        return last;
+    }
+
+    private void commit(Command command) {
+        busy = true;
+        proposer.hurry(
+                command,
+                _ -> {
+                    busy = false;
+                    onCommit.run();
+                },
+                _ -> busy = false);
+    }
+
+    private Backlog backlog() {
+        return machine.holds().backlog();
+    }
+}

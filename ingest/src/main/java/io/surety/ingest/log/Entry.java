@@ -1,0 +1,48 @@
+package io.surety.ingest.log;
+
+import io.surety.ingest.Formats;
+import io.surety.ingest.Room;
+import io.surety.ingest.Terms;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * What a leader writes to a partition's log. The parts apply in this order, and a stale one changes nothing.
+ *
+ * @param version of the format that it was read from
+ * @param terms all of the stream's, or none if the leader has no news of them
+ * @param answeredBeforeMs the leader has answered every batch that reached it before this time
+ */
+public record Entry(
+        int version,
+        List<Terms> terms,
+        boolean wallClock,
+        Room room,
+        List<Command> commands,
+        long clockMs,
+        long floor,
+        long answeredBeforeMs) {
+
+    public byte[] encode(int expectedBytes) {
+        ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
+        Formats.writeTerms(out, terms);
+        room.write(out.putBoolean(wallClock));
+        Formats.writeList(out, commands, command -> command.write(out));
+        return out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs).toBytes();
+    }
+
+    public static Entry decode(byte[] encoded) {
+        ByteReader in = new ByteReader(encoded);
+        int version = Formats.readVersion(in, "a partition's log entry");
+        return new Entry(
+                version,
+                Formats.readTerms(in, version),
+                version > Formats.OLDEST_VERSION && in.getBoolean(),
+                Room.read(in, version),
+                Formats.readList(in, _ -> Command.read(in, version)),
+                in.getLong(),
+                in.getLong(),
+                version < Formats.SETTLED_TERMS ? Long.MAX_VALUE : in.getLong());
+    }
+}

@@ -1,0 +1,2 @@
+/** The entries of a partition's log, and their encoding. */
+package io.surety.ingest.log;
