@@ -52,6 +52,16 @@ class MqttTest {
         return "ts,home,load\n1," + home + ",2.5\n";
     }
 
+    /** Returns once the node has read all that these have sent. */
+    private static void awaitRead(List<MqttClient> senders) throws IOException {
+        for (MqttClient sender : senders) {
+            sender.send(MqttMessage.PINGREQ);
+        }
+        for (MqttClient sender : senders) {
+            assertThat(sender.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PINGRESP);
+        }
+    }
+
     @AfterEach
     void close() throws IOException {
         for (MqttClient client : clients) {
@@ -91,9 +101,15 @@ class MqttTest {
             connect(MqttVersion.MQTT_5, "home" + home);
         }
         long startNs = System.nanoTime();
-        for (int home = 0; home < 200; home++) {
-            clients.get(home).publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
+        // Few at a time, since a loop that finds many messages at one look sends them as a batch of their own.
+        for (int first = 0; first < 200; first += 25) {
+            for (int home = first; home < first + 25; home++) {
+                clients.get(home).publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
+            }
+            awaitRead(clients.subList(first, first + 25));
         }
+        // A loop passes on what it has read before it looks again.
+        awaitRead(clients);
         judging.complete(null);
         for (int home = 0; home < 200; home++) {
             assertThat(clients.get(home).readAck().reasonCode() == 0).isEqualTo(home % 2 == 0);
