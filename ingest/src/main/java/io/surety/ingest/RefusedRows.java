@@ -22,7 +22,7 @@ public record RefusedRows(LongList digests) {
     /** No clock gets this far. */
     public static final long LAST_SLIDE = Long.MAX_VALUE >> HASH_BITS;
 
-    /** @param id of the row's key, or ABSENT if the batch has the key itself */
+    /** The id is that of the row's key, or ABSENT if the batch has the key itself. */
     public static long digestOf(ReadingBatch batch, int row, HashKeyTable keys, int id) {
         StreamSchema schema = batch.schema();
         long timeMs = batch.longs(schema.timeColumn())[row];

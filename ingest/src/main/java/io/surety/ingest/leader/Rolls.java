@@ -30,7 +30,7 @@ public final class Rolls {
         store = machine.store();
     }
 
-    /** @param oldestOpen the slide after the last that the rhythms know */
+    /** What the keys owe a slide. {@code oldestOpen} is the slide after the last that the rhythms know. */
     public Debts debts(long slide, long oldestOpen, Rhythms rhythms, long clockMs) {
         return new Debts(
                 store,

@@ -41,7 +41,7 @@ public final class TableExtracts {
         return lastSlide > extract.through() ? TableHistory.bucketOf(last, last.size() - 1) + 1 : 0;
     }
 
-    /** @param withBase whether the slide after {@code after} also brings the table as it was before */
+    /** With the base, the slide after {@code after} also brings the table as it was before. */
     public Extract next(long after, int skipped, long limit, boolean withBase) {
         long through = after;
         for (int slides = 0; through < limit && slides < MAX_SLIDES && !isFull(); slides++) {
