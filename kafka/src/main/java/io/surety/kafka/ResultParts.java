@@ -9,15 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Cuts a result into records that Kafka accepts. Each has the whole label. Values are copied as text, so none is rounded. */
+/** Cuts a result into records that Kafka accepts. Each has the whole label. */
 final class ResultParts {
     private static final Set<String> LISTS = Set.of("rows", "removed", "withheld");
 
-    private final byte[] json;
     private final int maxBytes;
     private final StringBuilder shared = new StringBuilder();
     private final List<String> lists = new ArrayList<>();
@@ -26,15 +23,14 @@ final class ResultParts {
 
     private int bytesInLast;
 
-    private ResultParts(String line, int maxBytes) {
-        this.json = line.getBytes(UTF_8);
+    private ResultParts(int maxBytes) {
         this.maxBytes = maxBytes;
     }
 
     /** @param maxBytes of the rows in a part; a longer row has a part to itself */
     static List<String> of(String line, boolean whole, int maxBytes) {
-        ResultParts result = new ResultParts(line, maxBytes);
-        result.read();
+        ResultParts result = new ResultParts(maxBytes);
+        result.read(line);
         return result.write(whole);
     }
 
@@ -49,37 +45,25 @@ final class ResultParts {
         return of(line, false, 1);
     }
 
-    private void read() {
-        try (JsonParser parser = JsonMapper.shared().createParser(json)) {
-            parser.nextToken();
-            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                if (parser.nextToken() == JsonToken.START_ARRAY && LISTS.contains(name)) {
-                    lists.add(name);
-                    while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        add(name, parser);
-                    }
-                } else {
-                    int start = start(parser);
-                    shared.append('"')
-                            .append(name)
-                            .append("\":")
-                            .append(text(start, end(parser)))
-                            .append(',');
-                }
+    private void read(String line) {
+        JsonText.fieldsOf(line).forEach((name, value) -> {
+            if (LISTS.contains(name)) {
+                lists.add(name);
+                JsonText.elementsOf(value).forEach(element -> add(name, element));
+            } else {
+                shared.append('"').append(name).append("\":").append(value).append(',');
             }
-        }
+        });
     }
 
-    private void add(String list, JsonParser parser) {
-        int start = start(parser);
-        int end = end(parser);
-        int bytes = end - start + 1;
+    private void add(String list, String element) {
+        int bytes = element.getBytes(UTF_8).length + 1;
         if (bytesInLast > 0 && bytes > maxBytes - bytesInLast) {
             parts.add(new LinkedHashMap<>());
             bytesInLast = 0;
         }
         bytesInLast += bytes;
-        parts.getLast().computeIfAbsent(list, _ -> new StringJoiner(",")).add(text(start, end));
+        parts.getLast().computeIfAbsent(list, _ -> new StringJoiner(",")).add(element);
     }
 
     private List<String> write(boolean whole) {
@@ -95,19 +79,5 @@ final class ResultParts {
             records.add(record.append('}').toString());
         }
         return records;
-    }
-
-    private static int start(JsonParser parser) {
-        return (int) parser.currentTokenLocation().getByteOffset();
-    }
-
-    /** Moves past the current value. */
-    private static int end(JsonParser parser) {
-        parser.skipChildren().finishToken();
-        return (int) parser.currentLocation().getByteOffset();
-    }
-
-    private String text(int start, int end) {
-        return new String(json, start, end - start, UTF_8);
     }
 }

@@ -28,6 +28,8 @@ final class Settings {
     /** A connector waits out an outage of any length, since nothing restarts a failed task. */
     static final Duration NEVER = Duration.ofDays(36_500);
 
+    static final String FROM = "surety.from";
+    static final String ROWS = "surety.rows";
     static final String WORKER_READS_COMMITTED = "surety.worker.reads.committed";
 
     private static final String URLS = "surety.urls";
@@ -37,8 +39,7 @@ final class Settings {
     private static final String FORMAT = "surety.format";
     private static final String TASK = "surety.task";
     private static final String TOPIC = "topic";
-    private static final String FROM = "surety.from";
-    private static final String ROWS = "surety.rows";
+    private static final String RECORDS = "surety.records";
     private static final String RECORD_BYTES = "surety.record.bytes";
 
     private final AbstractConfig values;
@@ -74,6 +75,13 @@ final class Settings {
                         null,
                         Importance.MEDIUM,
                         "The first window_end. By default, the newest.")
+                .define(
+                        RECORDS,
+                        ConfigDef.Type.STRING,
+                        "results",
+                        ConfigDef.ValidString.in("results", "rows"),
+                        Importance.MEDIUM,
+                        "Whether a record is a result, keyed by the task, or a changed row, keyed by the row's key.")
                 .define(
                         ROWS,
                         ConfigDef.Type.STRING,
@@ -151,8 +159,18 @@ final class Settings {
         return values.getLong(FROM);
     }
 
+    static boolean byRow(Map<String, String> given) {
+        return Objects.requireNonNullElse(given.get(RECORDS), "").trim().equals("rows");
+    }
+
+    boolean byRow() {
+        return values.getString(RECORDS).equals("rows");
+    }
+
     Results.RowMode rows() {
-        return Results.RowMode.valueOf(values.getString(ROWS).toUpperCase(Locale.ROOT));
+        return byRow()
+                ? Results.RowMode.CHANGES
+                : Results.RowMode.valueOf(values.getString(ROWS).toUpperCase(Locale.ROOT));
     }
 
     int recordBytes() {

@@ -64,6 +64,25 @@ public final class SuretySourceConnector extends SourceConnector {
                     boundary,
                     "Set transaction.boundary=connector, so that a result's parts are committed together.");
         }
+        return Settings.byRow(given) ? validateByRow(given, checked) : checked;
+    }
+
+    private static Config validateByRow(Map<String, String> given, Config checked) {
+        if (!"changes".equals(given.getOrDefault(Settings.ROWS, "changes"))) {
+            return Settings.object(
+                    checked,
+                    Settings.ROWS,
+                    given.get(Settings.ROWS),
+                    "Records by row are always changes: leave this out.");
+        }
+        if (!"required".equalsIgnoreCase(given.get(EXACTLY_ONCE)) && given.get(Settings.FROM) == null) {
+            return Settings.object(
+                    checked,
+                    Settings.FROM,
+                    null,
+                    "Without transactions, records by row need " + Settings.FROM
+                            + ". A crash before the first offset is stored could otherwise leave rows that are gone.");
+        }
         return checked;
     }
 

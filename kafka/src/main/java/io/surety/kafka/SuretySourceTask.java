@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
@@ -30,6 +31,8 @@ public final class SuretySourceTask extends SourceTask {
     static final String TASK = "task";
     static final String FROM = "from";
     static final String TASK_ID = "task_id";
+    /** See {@link Layout#base}. */
+    static final String BASE = "base";
 
     private static final long POLL_MS = 500;
     private static final Pattern FAILED_AT = Pattern.compile("window_end (-?\\d+)");
@@ -38,6 +41,9 @@ public final class SuretySourceTask extends SourceTask {
     private volatile @Nullable Throwable failure;
     private volatile @Nullable Thread reader;
     private volatile @Nullable String taskId;
+    private volatile boolean byRow;
+    /** Results before it are only read again, for the layout. Used by the reader. */
+    private long firstUnwritten = Long.MIN_VALUE;
 
     @Override
     public String version() {
@@ -53,11 +59,15 @@ public final class SuretySourceTask extends SourceTask {
                 ? settings.from()
                 : Long.valueOf(((Number) Objects.requireNonNull(offset.get(FROM))).longValue());
         taskId = offset != null && offset.get(TASK_ID) instanceof String id ? id : null;
+        Long base = (settings.byRow() && offset != null && offset.get(BASE) instanceof Number slide)
+                ? Long.valueOf(slide.longValue())
+                : null;
+        byRow = settings.byRow();
         reader = Thread.ofPlatform()
                 .daemon()
                 .name("surety-source-" + settings.task())
                 .uncaughtExceptionHandler((_, thrown) -> failure = thrown)
-                .start(() -> read(settings, cluster, from));
+                .start(() -> read(settings, cluster, base, from));
     }
 
     @Override
@@ -84,19 +94,23 @@ public final class SuretySourceTask extends SourceTask {
 
     private String remedyFor(Throwable ended) {
         ErrorCode code = ended instanceof SuretyException known ? known.code() : null;
+        String remedy =
+                byRow ? "empty the topic and reset the connector's offset." : "alter or reset the connector's offset.";
         if (code == ErrorCode.GONE) {
-            return ". To go on past the gap, alter or reset the connector's offset.";
+            return ". To go on past the gap, " + remedy;
         }
-        return code == ErrorCode.NOT_FOUND && taskId != null
-                ? ". To follow a new task of that name, alter or reset the connector's offset."
-                : "";
+        return code == ErrorCode.NOT_FOUND && taskId != null ? ". To follow a new task of that name, " + remedy : "";
     }
 
-    private void read(Settings settings, ClusterApi cluster, @Nullable Long first) {
+    private void read(Settings settings, ClusterApi cluster, @Nullable Long base, @Nullable Long first) {
         try {
-            Long from = first;
+            Layout layout = settings.byRow()
+                    ? new ByRow(RowShape.ask(cluster, settings.task()))
+                    : new Layout.ByResult(settings.task(), settings.recordBytes());
+            firstUnwritten = Objects.requireNonNullElse(first, Long.MIN_VALUE);
+            Long from = base == null ? first : base;
             while (true) {
-                from = followUntilTheQueryFails(settings, cluster, from) + 1;
+                from = followUntilTheQueryFails(settings, cluster, layout, from) + 1;
             }
         } catch (InterruptedException _) {
             // The task was stopped.
@@ -104,7 +118,7 @@ public final class SuretySourceTask extends SourceTask {
     }
 
     /** Returns the window_end at which it did, which gets a record too, so that no slide is silently missing. */
-    private long followUntilTheQueryFails(Settings settings, ClusterApi cluster, @Nullable Long from)
+    private long followUntilTheQueryFails(Settings settings, ClusterApi cluster, Layout layout, @Nullable Long from)
             throws InterruptedException {
         Results.Builder query = Results.of(cluster.urls(), cluster.credentials(), settings.task())
                 .rows(settings.rows())
@@ -114,7 +128,7 @@ public final class SuretySourceTask extends SourceTask {
         try (Results results = query.open()) {
             while (true) {
                 Results.Line line = next(results);
-                offer(settings, line.windowEnd(), ResultParts.of(line.json(), line.whole(), settings.recordBytes()));
+                offer(settings, layout, line.windowEnd(), () -> layout.of(line));
             }
         } catch (SuretyException e) {
             Matcher slide = FAILED_AT.matcher(e.detail());
@@ -122,7 +136,7 @@ public final class SuretySourceTask extends SourceTask {
                 throw e;
             }
             long windowEnd = Long.parseLong(slide.group(1));
-            offer(settings, windowEnd, ResultParts.ofFailure(settings.task(), windowEnd, e));
+            offer(settings, layout, windowEnd, () -> layout.ofFailure(windowEnd, e));
             return windowEnd;
         }
     }
@@ -135,20 +149,33 @@ public final class SuretySourceTask extends SourceTask {
         }
     }
 
-    private void offer(Settings settings, long windowEnd, List<String> parts) throws InterruptedException {
-        List<SourceRecord> records = new ArrayList<>();
-        for (String part : parts) {
-            // Without transactions, a result that was cut short must be written again.
-            long from = records.size() + 1 == parts.size() ? windowEnd + 1 : windowEnd;
+    private void offer(Settings settings, Layout layout, long windowEnd, Supplier<List<Layout.Item>> result)
+            throws InterruptedException {
+        // Without transactions, a result that was cut short must be written again.
+        Map<String, Object> begun = offset(layout.base(), windowEnd);
+        List<Layout.Item> items = result.get();
+        if (windowEnd < firstUnwritten || items.isEmpty()) {
+            return;
+        }
+        Map<String, Object> ended = offset(layout.base(), windowEnd + 1);
+        Map<String, String> partition = Map.of(TASK, settings.task());
+        String topic = settings.topic();
+        List<SourceRecord> records = new ArrayList<>(items.size());
+        for (Layout.Item item : items) {
             records.add(new SourceRecord(
-                    Map.of(TASK, settings.task()),
-                    Map.of(FROM, from, TASK_ID, Objects.requireNonNull(taskId)),
-                    settings.topic(),
+                    partition,
+                    records.size() + 1 == items.size() ? ended : begun,
+                    topic,
                     Schema.STRING_SCHEMA,
-                    settings.task(),
-                    Schema.STRING_SCHEMA,
-                    part));
+                    item.key(),
+                    item.value() == null ? null : Schema.STRING_SCHEMA,
+                    item.value()));
         }
         ready.put(records);
+    }
+
+    private Map<String, Object> offset(@Nullable Long base, long from) {
+        String id = Objects.requireNonNull(taskId);
+        return base == null ? Map.of(FROM, from, TASK_ID, id) : Map.of(FROM, from, TASK_ID, id, BASE, base);
     }
 }

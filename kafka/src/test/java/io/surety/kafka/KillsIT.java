@@ -49,6 +49,13 @@ class KillsIT {
                   FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)
                   GROUP BY window_end, home
                 contract: {quality: exact, ceiling: 6s}
+              present:
+                sql: |
+                  SELECT SUM(load) AS total, home AS id
+                  FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+                  WHERE load < 100
+                  GROUP BY window_end, home
+                contract: {quality: exact, ceiling: 6s}
               fragile:
                 sql: |
                   SELECT 57000 / (COUNT(*) - 60000) AS fails_in_the_first_second
@@ -76,6 +83,7 @@ class KillsIT {
     private final Totals totals = new Totals();
     private final Map<String, String> deadLetters = new HashMap<>();
     private final List<JsonNode> fragile = new ArrayList<>();
+    private final Map<Long, Long> compacted = new HashMap<>();
     private Deployment deployment;
     private int deadLetterCount;
 
@@ -99,6 +107,9 @@ class KillsIT {
         background.addAll(List.of(lastWindowEnd, threads.submit(() -> traffic.closeSeconds(cluster))));
         create("in", sink());
         create("out", source("totals"));
+        Map<String, String> byRow = source("present");
+        byRow.put("surety.records", "rows");
+        create("present", byRow);
         create("fragile", source("fragile"));
 
         try (KafkaConsumer<String, String> consumer = consumer()) {
@@ -125,6 +136,7 @@ class KillsIT {
                     () -> lastWindowEnd.isDone()
                             && totals.next > lastWindowEnd.resultNow()
                             && Traffic.START + fragile.size() >= lastWindowEnd.resultNow()
+                            && compacted.equals(presentAt(lastWindowEnd.resultNow()))
                             && deadLetters.size() >= traffic.bad.size());
         }
         assertThat(totals.next).isEqualTo(lastWindowEnd.get() + 1);
@@ -139,6 +151,17 @@ class KillsIT {
                 .isFalse();
         System.out.println((totals.next - Traffic.START - 1) + " results; " + deadLetterCount + " dead letters for "
                 + deadLetters.size() + " records");
+    }
+
+    private static Map<Long, Long> presentAt(long windowEnd) {
+        Map<Long, Long> rows = new HashMap<>();
+        for (int home = 0; home < Traffic.HOMES; home++) {
+            long load = Traffic.load(home, windowEnd - 1);
+            if (Traffic.reports(home, windowEnd - 1) && load < 100) {
+                rows.put(Traffic.id(home), load);
+            }
+        }
+        return rows;
     }
 
     private void refuseSettingsThatCouldLoseOrRepeat() throws Exception {
@@ -220,7 +243,7 @@ class KillsIT {
                 new StringDeserializer(),
                 new StringDeserializer());
         List<TopicPartition> partitions = new ArrayList<>();
-        for (String topic : List.of("totals", "fragile", "refused")) {
+        for (String topic : List.of("totals", "present", "fragile", "refused")) {
             for (int partition = 0; partition < (topic.equals("refused") ? 1 : 3); partition++) {
                 partitions.add(new TopicPartition(topic, partition));
             }
@@ -251,6 +274,15 @@ class KillsIT {
     private void check(ConsumerRecord<String, String> record) {
         switch (record.topic()) {
             case "totals" -> totals.check(JsonMapper.shared().readTree(record.value()));
+            case "present" ->
+                compacted.compute(
+                        JsonMapper.shared().readTree(record.key()).path("id").asLong(-1),
+                        (_, _) -> record.value() == null
+                                ? null
+                                : JsonMapper.shared()
+                                        .readTree(record.value())
+                                        .at("/row/total")
+                                        .longValue());
             case "fragile" -> {
                 fragile.add(JsonMapper.shared().readTree(record.value()));
                 assertThat(fragile.getLast().path("window_end").asLong()).isEqualTo(Traffic.START + fragile.size());

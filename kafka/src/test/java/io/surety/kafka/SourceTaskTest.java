@@ -9,14 +9,10 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.apache.kafka.connect.source.SourceTaskContext;
-import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** The source's task, at a node that has one result. */
 @Timeout(60)
-class SourceTaskTest implements SourceTaskContext, OffsetStorageReader {
+class SourceTaskTest {
     private HttpServer node;
     private volatile String taskId = "a1";
     private Map<String, Object> committed;
@@ -55,7 +51,7 @@ class SourceTaskTest implements SourceTaskContext, OffsetStorageReader {
 
     private SourceRecord firstRecord() throws InterruptedException {
         SuretySourceTask task = new SuretySourceTask();
-        task.initialize(this);
+        task.initialize(new StoredOffset(committed));
         task.start(Map.of(
                 "surety.urls", "http://127.0.0.1:" + node.getAddress().getPort(), "surety.task", "t", "topic", "out"));
         try {
@@ -80,30 +76,5 @@ class SourceTaskTest implements SourceTaskContext, OffsetStorageReader {
             exchange.sendResponseHeaders(found ? 200 : 404, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
-    }
-
-    @Override
-    public Map<String, String> configs() {
-        return Map.of();
-    }
-
-    @Override
-    public OffsetStorageReader offsetStorageReader() {
-        return this;
-    }
-
-    @Override
-    public PluginMetrics pluginMetrics() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public <T> Map<String, Object> offset(Map<String, T> partition) {
-        return committed;
-    }
-
-    @Override
-    public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
-        throw new UnsupportedOperationException();
     }
 }

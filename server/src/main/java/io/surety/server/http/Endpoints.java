@@ -95,6 +95,7 @@ public final class Endpoints {
                 open("/health", _ -> health.get()),
                 endpoint(GET, "/v1/record", record::get, "from", "until"),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
+                endpoint(GET, "/v1/tasks/NAME", new TaskCall(gateway)::get),
                 endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit", "key"),
                 // The page holds no data, and asks for the token itself.
                 open("/", _ -> DashboardFiles.get("index.html")),

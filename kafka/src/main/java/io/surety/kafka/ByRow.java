@@ -1,0 +1,123 @@
+package io.surety.kafka;
+
+import io.surety.client.Results;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A record for each row that changed, and a tombstone for each that went. See journal/kafka-rows.md. */
+final class ByRow implements Layout {
+    /** Connect moves an offset only with a record. One that stood still would fall out of the task's retention. */
+    static final long MOST_QUIET_SECONDS = 10;
+
+    private static final System.Logger LOG = System.getLogger(ByRow.class.getName());
+
+    private final RowShape shape;
+    /** The last result's, by key. */
+    private SequencedMap<String, String> rows = new LinkedHashMap<>();
+    /** Keys that the topic has and the last result lacks, though they may be back. */
+    private final Set<String> withheld = new LinkedHashSet<>();
+
+    private @Nullable Long base;
+    private long quietUntil = Long.MIN_VALUE;
+    private boolean failing;
+
+    ByRow(RowShape shape) {
+        this.shape = shape;
+    }
+
+    @Override
+    public List<Item> of(Results.Line line) {
+        Map<String, String> result = JsonText.fieldsOf(line.json());
+        shape.requireColumns(list(result, "columns"));
+        String quality = Objects.requireNonNull(result.get("quality"));
+        String opening = "{\"window_end\":" + line.windowEnd() + ",\"quality\":" + quality + ",\"row\":";
+        boolean complete = "true".equals(JsonText.fieldsOf(quality).get("complete"));
+
+        List<Item> items = changedRows(list(result, "rows"), line.whole(), opening);
+        for (String key : goneKeys(result, complete)) {
+            items.add(new Item(key, null));
+        }
+        if (items.isEmpty() && line.windowEnd() >= quietUntil) {
+            items = repetition(opening);
+        }
+        quietUntil = items.isEmpty() ? quietUntil : line.windowEnd() + MOST_QUIET_SECONDS;
+        base = (complete || base == null) ? line.windowEnd() : base;
+        failing = false;
+        return items;
+    }
+
+    /** The topic stays at the last result. */
+    @Override
+    public List<Item> ofFailure(long windowEnd, SuretyException failure) {
+        if (!failing) {
+            LOG.log(System.Logger.Level.WARNING, "No rows are written while the query fails: " + failure.detail());
+        }
+        failing = true;
+        return List.of();
+    }
+
+    /** The topic equals a complete result, so all that it holds follows from the last of those, or else from the first. */
+    @Override
+    public @Nullable Long base() {
+        return base;
+    }
+
+    private List<Item> changedRows(List<String> given, boolean whole, String opening) {
+        Map<String, String> before = rows;
+        if (whole) {
+            // Such a line does not say why it lacks a row.
+            withheld.addAll(before.keySet());
+            rows = new LinkedHashMap<>();
+        }
+        List<Item> items = new ArrayList<>();
+        for (String row : given) {
+            List<String> cells = JsonText.elementsOf(row);
+            String key = shape.keyOfRow(cells);
+            if (!row.equals(before.get(key))) {
+                items.add(new Item(key, opening + shape.row(cells) + "}"));
+            }
+            rows.put(key, row);
+            withheld.remove(key);
+        }
+        return items;
+    }
+
+    private Set<String> goneKeys(Map<String, String> result, boolean complete) {
+        Set<String> gone = keys(result, "removed");
+        gone.forEach(rows::remove);
+        withheld.addAll(keys(result, "withheld"));
+        if (complete) {
+            gone.addAll(withheld);
+            withheld.clear();
+        }
+        gone.removeAll(withheld);
+        return gone;
+    }
+
+    /** A record that changes no row. */
+    private List<Item> repetition(String opening) {
+        Map.Entry<String, String> any = rows.firstEntry();
+        if (any != null) {
+            return List.of(new Item(any.getKey(), opening + shape.row(JsonText.elementsOf(any.getValue())) + "}"));
+        }
+        return withheld.contains(shape.keyOfNulls()) ? List.of() : List.of(new Item(shape.keyOfNulls(), null));
+    }
+
+    private Set<String> keys(Map<String, String> result, String field) {
+        Set<String> keys = new LinkedHashSet<>();
+        list(result, field).forEach(key -> keys.add(shape.key(JsonText.elementsOf(key))));
+        return keys;
+    }
+
+    private static List<String> list(Map<String, String> result, String field) {
+        return JsonText.elementsOf(result.getOrDefault(field, "[]"));
+    }
+}

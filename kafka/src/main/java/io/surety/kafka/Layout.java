@@ -1,0 +1,42 @@
+package io.surety.kafka;
+
+import io.surety.client.Results;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How results become records. It is given each in order. */
+interface Layout {
+    /** A null value is a tombstone. */
+    record Item(String key, @Nullable String value) {}
+
+    List<Item> of(Results.Line line);
+
+    List<Item> ofFailure(long windowEnd, SuretyException failure);
+
+    /** The result from which another would have to be given them again, to go on as this one does. Null if it needs none. */
+    @Nullable
+    Long base();
+
+    /** Whole results, in parts that are keyed by the task's name. */
+    record ByResult(String task, int maxBytes) implements Layout {
+        @Override
+        public List<Item> of(Results.Line line) {
+            return keyed(ResultParts.of(line.json(), line.whole(), maxBytes));
+        }
+
+        @Override
+        public List<Item> ofFailure(long windowEnd, SuretyException failure) {
+            return keyed(ResultParts.ofFailure(task, windowEnd, failure));
+        }
+
+        @Override
+        public @Nullable Long base() {
+            return null;
+        }
+
+        private List<Item> keyed(List<String> parts) {
+            return parts.stream().map(part -> new Item(task, part)).toList();
+        }
+    }
+}

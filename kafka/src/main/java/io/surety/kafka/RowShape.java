@@ -1,0 +1,75 @@
+package io.surety.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.client.ClusterApi;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+import org.apache.kafka.connect.errors.ConnectException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes a task's rows and keys as JSON objects. Names and cells are JSON text. */
+final class RowShape {
+    private final List<String> names;
+    private final List<Integer> keyColumns;
+    private final List<String> keyNames;
+
+    RowShape(List<String> names, List<Integer> keyColumns) {
+        this.names = names;
+        this.keyColumns = keyColumns;
+        this.keyNames = keyAmong(names);
+    }
+
+    static RowShape ask(ClusterApi cluster, String task) throws InterruptedException {
+        JsonNode shape = JsonMapper.shared()
+                .readTree(cluster.withPatience(Settings.NEVER).get("/v1/tasks/" + URLEncoder.encode(task, UTF_8)));
+        List<Integer> keyColumns = new ArrayList<>();
+        for (JsonNode part : shape.path("key")) {
+            if (!part.hasNonNull("column")) {
+                throw new ConnectException("records by row need a task that selects its whole key, and " + task
+                        + " does not select " + part.path("name").asString());
+            }
+            keyColumns.add(part.path("column").asInt());
+        }
+        return new RowShape(
+                shape.path("columns").valueStream().map(JsonNode::toString).toList(), keyColumns);
+    }
+
+    void requireColumns(List<String> ofResult) {
+        if (!names.equals(ofResult)) {
+            throw new ConnectException("the task was replaced as the connector started; restart the connector");
+        }
+    }
+
+    String row(List<String> cells) {
+        return object(names, cells);
+    }
+
+    String key(List<String> keyCells) {
+        return object(keyNames, keyCells);
+    }
+
+    String keyOfRow(List<String> cells) {
+        return key(keyAmong(cells));
+    }
+
+    String keyOfNulls() {
+        return key(Collections.nCopies(keyNames.size(), "null"));
+    }
+
+    private List<String> keyAmong(List<String> cells) {
+        return keyColumns.stream().map(cells::get).toList();
+    }
+
+    private static String object(List<String> names, List<String> cells) {
+        StringJoiner object = new StringJoiner(",", "{", "}");
+        for (int column = 0; column < names.size(); column++) {
+            object.add(names.get(column) + ":" + cells.get(column));
+        }
+        return object.toString();
+    }
+}

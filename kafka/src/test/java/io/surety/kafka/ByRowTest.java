@@ -1,0 +1,214 @@
+package io.surety.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The source's records by row, at a node with a script of results. */
+@Timeout(300)
+class ByRowTest {
+    /** Loads by home. With null for those, the query fails. */
+    private record Result(Map<Integer, Integer> loads, Set<Integer> withheld) {}
+
+    private static final Result FAILURE = new Result(null, Set.of());
+    /** Home 9 is only in the last. */
+    private static final Result LAST = complete(Map.of(1, 12, 9, 90));
+
+    private HttpServer node;
+    private volatile String keyColumn = "1";
+    private volatile int oldest;
+    private volatile List<Result> results = List.of(
+            complete(Map.of(1, 10, 2, 20, 3, 30, 4, 40, 5, 50)),
+            complete(Map.of(1, 11, 3, 30, 4, 40, 5, 50)),
+            new Result(Map.of(1, 11), Set.of(3, 4)),
+            new Result(Map.of(1, 12), Set.of(3, 4)),
+            complete(Map.of(1, 12, 3, 31, 6, 60)),
+            FAILURE,
+            new Result(Map.of(1, 12), Set.of(3)),
+            complete(Map.of(1, 12)),
+            LAST);
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+        node.start();
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void onlyRowsThatAreGoneGetTombstones() throws InterruptedException {
+        List<SourceRecord> records = run(null);
+        assertThat(records.getFirst().key()).isEqualTo("{\"home\":1}");
+        assertThat(records.getFirst().value())
+                .isEqualTo("{\"window_end\":0,\"quality\":{\"complete\":true},\"row\":{\"load\":10,\"home\":1}}");
+        assertThat(String.join(" ", changes(records)))
+                .isEqualTo("1=10 2=20 3=30 4=40 5=50 1=11 2= 5= 1=12 3=31 6=60 4= 3= 6= 9=90");
+    }
+
+    @Test
+    void theCompactedTopicIsTheNewestResultAfterARestartAtAnyRecord() throws InterruptedException {
+        List<SourceRecord> all = run(null);
+        for (int written = 1; written < all.size(); written++) {
+            List<SourceRecord> topic = new ArrayList<>(all.subList(0, written));
+            topic.addAll(run(new HashMap<>(topic.getLast().sourceOffset())));
+            Map<Object, SourceRecord> compacted = new HashMap<>();
+            topic.forEach(record -> compacted.compute(record.key(), (_, _) -> record.value() == null ? null : record));
+            assertThat(changes(List.copyOf(compacted.values())))
+                    .as("after %d records", written)
+                    .containsExactlyInAnyOrder("1=12", "9=90");
+        }
+    }
+
+    @Test
+    void aRestartAmidWithheldRowsRepeatsNothingAndFailsIfItCannotKnowThem() throws InterruptedException {
+        Map<String, Object> offset = new HashMap<>(run(null).get(8).sourceOffset());
+        assertThat(changes(run(offset))).containsExactly("3=31", "6=60", "4=", "3=", "6=", "9=90");
+        oldest = 2;
+        assertThatThrownBy(() -> run(offset)).hasMessageContaining("empty the topic");
+    }
+
+    @Test
+    void theOffsetMovesWhileNoRowChanges() throws InterruptedException {
+        int quiet = (int) ByRow.MOST_QUIET_SECONDS + 1;
+        results = Stream.of(
+                        Collections.nCopies(quiet, complete(Map.of())),
+                        Collections.nCopies(quiet, complete(Map.of(1, 12))),
+                        List.of(LAST))
+                .flatMap(List::stream)
+                .toList();
+        assertThat(changes(run(null))).containsExactly("null=", "null=", "1=12", "1=12", "9=90");
+    }
+
+    @Test
+    void aTaskMustSelectItsKey() {
+        keyColumn = "null";
+        assertThatThrownBy(() -> run(null)).hasMessageContaining("does not select home");
+    }
+
+    @Test
+    void withoutTransactionsTheStartMustBeFixed() {
+        Map<String, String> settings = new HashMap<>(settings());
+        assertThat(objections(settings)).isEmpty();
+        settings.remove("surety.from");
+        assertThat(objections(settings)).singleElement().asString().contains("need surety.from");
+    }
+
+    private static List<String> objections(Map<String, String> settings) {
+        return new SuretySourceConnector()
+                .validate(settings).configValues().stream()
+                        .flatMap(value -> value.errorMessages().stream())
+                        .toList();
+    }
+
+    private Map<String, String> settings() {
+        return Map.of(
+                "surety.urls", "http://127.0.0.1:" + node.getAddress().getPort(),
+                "surety.task", "t",
+                "surety.from", "0",
+                "surety.records", "rows",
+                "exactly.once.support", "requested",
+                "topic", "out");
+    }
+
+    private List<SourceRecord> run(Map<String, Object> offset) throws InterruptedException {
+        SuretySourceTask task = new SuretySourceTask();
+        task.initialize(new StoredOffset(offset));
+        task.start(settings());
+        List<SourceRecord> records = new ArrayList<>();
+        try {
+            while (!changes(records).contains("9=90")) {
+                Stream.ofNullable(task.poll()).forEach(records::addAll);
+            }
+            return records;
+        } finally {
+            task.stop();
+        }
+    }
+
+    private static List<String> changes(List<SourceRecord> records) {
+        JsonMapper json = JsonMapper.shared();
+        return records.stream()
+                .map(record -> json.readTree((String) record.key()).path("home") + "="
+                        + (record.value() instanceof String value
+                                ? json.readTree(value).at("/row/load")
+                                : ""))
+                .toList();
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        String query = exchange.getRequestURI().getQuery();
+        int from = query == null ? oldest : Integer.parseInt(query.replaceAll(".*from=", ""));
+        String body = query == null
+                ? "{\"columns\":[\"load\",\"home\"],\"key\":[{\"name\":\"home\",\"column\":" + keyColumn + "}]}"
+                : linesFrom(from);
+        try (exchange) {
+            exchange.sendResponseHeaders(from < oldest ? 410 : 200, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+
+    private String linesFrom(int from) {
+        if (from < oldest) {
+            return "{\"error\":\"gone\",\"detail\":\"no longer retained\"}\n";
+        }
+        StringBuilder lines = new StringBuilder("{\"task_id\":\"a\",\"from\":" + from + "}\n");
+        for (int end = from; end < results.size(); end++) {
+            if (results.get(end).equals(FAILURE)) {
+                return lines + "{\"error\":\"query_failed\",\"detail\":\"at window_end " + end + "\"}\n";
+            }
+            lines.append(line(end, end == from ? Map.of() : results.get(end - 1).loads()));
+        }
+        return lines.toString();
+    }
+
+    private String line(int windowEnd, Map<Integer, Integer> before) {
+        Result result = results.get(windowEnd);
+        List<Integer> removed = before.keySet().stream()
+                .filter(home -> !result.loads().containsKey(home))
+                .sorted()
+                .toList();
+        return """
+                {"window_end":%d,"quality":{"complete":%b},"columns":["load","home"],"rows":%s,"removed":%s,"withheld":%s}
+                """.formatted(
+                        windowEnd,
+                        result.withheld().isEmpty(),
+                        new TreeMap<>(result.loads())
+                                .entrySet().stream()
+                                        .filter(row -> !row.getValue().equals(before.get(row.getKey())))
+                                        .map(row -> List.of(row.getValue(), row.getKey()))
+                                        .toList(),
+                        removed.stream().map(List::of).toList(),
+                        removed.stream()
+                                .filter(result.withheld()::contains)
+                                .map(List::of)
+                                .toList());
+    }
+
+    private static Result complete(Map<Integer, Integer> loads) {
+        return new Result(loads, Set.of());
+    }
+}
