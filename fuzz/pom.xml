@@ -42,6 +42,9 @@
       <testResource>
         <directory>../examples</directory>
       </testResource>
+      <testResource>
+        <directory>../simulation/src/test/stored</directory>
+      </testResource>
     </testResources>
   </build>
 

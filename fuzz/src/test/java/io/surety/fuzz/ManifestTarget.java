@@ -27,6 +27,7 @@ final class ManifestTarget {
     static Target create() {
         String[] manifests = Stream.of(
                         "specimen",
+                        "eventful",
                         "voltline",
                         "plug-medians",
                         "home-reports",
@@ -36,9 +37,14 @@ final class ManifestTarget {
                         "mqtt/shelly")
                 .map(name -> Specimen.resource(name + ".yaml"))
                 .toArray(String[]::new);
+        Manifest voltline =
+                ManifestCompiler.compile(Specimen.resource("voltline.yaml"), new Manifest(List.of(), List.of()));
         return new Decoders(SuretyException.class)
-                .add(Decoders.utf8(manifests), text -> compile(new String(text, UTF_8)))
-                .add(Decoders.utf8(QUERIES.toArray(String[]::new)), sql -> compile(task(new String(sql, UTF_8))));
+                .add(Decoders.utf8(manifests), text -> compile(new String(text, UTF_8), STREAMS))
+                .add(Decoders.utf8(Specimen.resource("grid.yaml")), text -> compile(new String(text, UTF_8), voltline))
+                .add(
+                        Decoders.utf8(QUERIES.toArray(String[]::new)),
+                        sql -> compile(task(new String(sql, UTF_8)), STREAMS));
     }
 
     static String task(String sql) {
@@ -48,13 +54,13 @@ final class ManifestTarget {
                 + ", \"contract\": {\"ceiling\": \"5s\"}}}}";
     }
 
-    private static void compile(String text) {
-        Manifest declared = ManifestCompiler.compile(text, STREAMS);
-        declared.tasks().forEach(task -> Explanation.of(task, declared, STREAMS, Redundancy.ONE));
+    private static void compile(String text, Manifest running) {
+        Manifest declared = ManifestCompiler.compile(text, running);
+        declared.tasks().forEach(task -> Explanation.of(task, declared, running, Redundancy.ONE));
         try {
             assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(declared), Manifest.class))
                     .isEqualTo(declared);
-            assertThat(ManifestCompiler.compile(ManifestCompiler.render(declared), STREAMS))
+            assertThat(ManifestCompiler.compile(ManifestCompiler.render(declared), running))
                     .isEqualTo(declared);
         } catch (SuretyException e) {
             throw new AssertionError("the manifest was accepted, but not as it is shown", e);

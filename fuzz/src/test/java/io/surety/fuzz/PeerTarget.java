@@ -42,7 +42,7 @@ final class PeerTarget {
 
     static Target decoders() {
         List<byte[]> messages = new ArrayList<>();
-        var _ = new Specimen(FileSizes.DEFAULT, (_, message) -> messages.add(message));
+        var _ = Specimen.eventful(FileSizes.DEFAULT, (_, message) -> messages.add(message));
         List<String> texts = messages.stream()
                 .map(message -> new String(message, ISO_8859_1))
                 .toList();
@@ -50,7 +50,7 @@ final class PeerTarget {
         for (Method<?, ?> method : methods()) {
             addCalls(decoders, method, texts);
         }
-        List<byte[]> mail = varied(messages.stream().flatMap(PeerTarget::mailIn), 200);
+        List<byte[]> mail = messages.stream().flatMap(PeerTarget::mailIn).toList();
         List<byte[]> entries = varied(
                 mail.stream()
                         .flatMap(envelope -> Mail.open(new ByteReader(envelope)).letters().stream())
@@ -59,9 +59,10 @@ final class PeerTarget {
                                 ? append.entries().stream()
                                 : Stream.empty())
                         .flatMap(PeerTarget::commandIn),
-                20);
+                100);
         assertThat(entries).isNotEmpty();
-        return decoders.add(mail, bytes -> Mail.open(new ByteReader(bytes))).add(entries, EntryReader::read);
+        return decoders.add(varied(mail.stream(), 200), bytes -> Mail.open(new ByteReader(bytes)))
+                .add(entries, EntryReader::read);
     }
 
     static Target node() {

@@ -9,8 +9,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.ReadingBatch;
@@ -47,7 +50,15 @@ final class PortTarget implements Target {
     }
 
     static Target http() {
+        String ticket = new Ports()
+                .http(request("POST /v1/tickets\n\n".getBytes(UTF_8)))
+                .replaceFirst("(?s).*\"ticket\": ?\"([^\"]+)\".*", "$1");
         List<byte[]> requests = Decoders.utf8(
+                "POST /v1/streams/readings/readings\ntext/csv|Surety-Ticket: " + ticket + "\n" + READINGS + "0,1,1,1\n",
+                "POST /v1/streams/requests/clock\napplication/json\n{\"close\": 1800000001}",
+                "POST /v1/survive\napplication/json\n{\"survive\": 1, \"computing\": 2}",
+                "DELETE /v1/nodes/n2,n3?dry_run=true\n\n",
+                "GET /v1/record\n\n",
                 "POST /v1/streams/readings/readings\ntext/csv\n" + READINGS,
                 "POST /v1/streams/requests/readings\ntext/csv; charset=utf-8\n" + TextTarget.CSV,
                 "POST /v1/streams/requests/readings?time_zone=UTC\napplication/x-ndjson\n" + TextTarget.NDJSON,
@@ -61,7 +72,8 @@ final class PortTarget implements Target {
                 "POST /v1/cluster\napplication/json\n{\"nodes\": [{\"id\": \"a\", \"url\": \"http://a:1\", \"ingest\": \"a:2\", \"peer\": \"a:3\"}], \"single_machine\": false}",
                 "POST /v1/apply?dry_run=false\n\n" + ManifestTarget.task(ManifestTarget.QUERIES.getFirst()),
                 "POST /v1/apply\n\n{\"streams\": {\"s\": {\"columns\": {\"t\": \"TIMESTAMP\", \"k\": \"BIGINT\"}, \"time\": \"t\", \"key\": [\"k\"], \"lateness\": \"5s\", \"max_rate\": 10}}}");
-        return new PortTarget((ports, input) -> ports.http(request(input)), requests, "\"saved\":2", "window_end");
+        return new PortTarget(
+                (ports, input) -> ports.http(request(input)), requests, "\"saved\":2", "\"duplicate\":2", "window_end");
     }
 
     static Target mqtt() {
@@ -73,7 +85,7 @@ final class PortTarget implements Target {
             sessions.add(session(version, "streams/requests/csv", TextTarget.CSV));
             sessions.add(session(version, "streams/requests/ndjson", TextTarget.NDJSON));
         }
-        return new PortTarget(Ports::mqtt, sessions, "\"saved\":1");
+        return new PortTarget(Ports::mqtt, sessions, "\"saved\":1", "streams/requests/ndjson");
     }
 
     static Target binary() {
@@ -116,13 +128,13 @@ final class PortTarget implements Target {
         }
     }
 
-    /** From a line with the method and target, a line with the type, and the body. Netty reads the rest of HTTP. */
+    /** From a line with the method and target, a line with the type and any more headers after bars, and the body. Netty reads the rest of HTTP. */
     private static byte[] request(byte[] input) {
         String[] parts = new String(input, ISO_8859_1).split("\n", 3);
         return parts.length < 3
                 ? input
                 : "%s HTTP/1.1\r\nHost: localhost\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
-                        .formatted(parts[0], parts[1], parts[2].length(), parts[2])
+                        .formatted(parts[0], parts[1].replace("|", "\r\n"), parts[2].length(), parts[2])
                         .getBytes(ISO_8859_1);
     }
 
@@ -144,6 +156,15 @@ final class PortTarget implements Target {
                         .qos(MqttQoS.AT_LEAST_ONCE)
                         .payload(Unpooled.copiedBuffer(payload, UTF_8))
                         .build(),
+                MqttMessageBuilders.publish()
+                        .messageId(4)
+                        .topicName(topic)
+                        .qos(MqttQoS.EXACTLY_ONCE)
+                        .payload(Unpooled.copiedBuffer(payload, UTF_8))
+                        .build(),
+                new MqttMessage(
+                        new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 0),
+                        MqttMessageIdVariableHeader.from(4)),
                 MqttMessageBuilders.unsubscribe()
                         .messageId(3)
                         .addTopicFilter("rejections/#")

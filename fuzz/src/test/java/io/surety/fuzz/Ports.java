@@ -24,6 +24,8 @@ import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,9 @@ final class Ports {
 
     final Specimen specimen = new Specimen();
 
+    /** Each has a loop of its own, which must outlive it as a real one does: work that connections share may be queued there. */
+    private final List<EmbeddedChannel> channels = new ArrayList<>();
+
     private final EmbeddedChannel background = new EmbeddedChannel();
     private final ScheduledExecutorService executor = background.eventLoop();
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -54,7 +59,7 @@ final class Ports {
     private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget, 32 << 20);
 
     Ports() {
-        background.freezeTime();
+        adopt(background);
     }
 
     String http(byte[] input) {
@@ -76,12 +81,14 @@ final class Ports {
     /** Gives the reply. Fails if a node halts, or the server logs a warning, as it does for its own bugs. */
     private String talk(EmbeddedChannel channel, byte[] input) {
         COMPLAINTS.list.clear();
+        adopt(channel);
         channel.writeInbound(Unpooled.copiedBuffer(input));
         StringBuilder reply = new StringBuilder();
         for (int step = 0; step < STEPS; step++) {
-            background.advanceTimeBy(STEP_MS, TimeUnit.MILLISECONDS);
-            background.runPendingTasks();
-            channel.runPendingTasks();
+            for (EmbeddedChannel each : channels) {
+                each.advanceTimeBy(STEP_MS, TimeUnit.MILLISECONDS);
+                each.runPendingTasks();
+            }
             specimen.simulation.runFor(STEP_MS);
             for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
                 reply.append(bytes.toString(ISO_8859_1));
@@ -91,6 +98,11 @@ final class Ports {
         specimen.simulation.requireNoHalt();
         assertThat(COMPLAINTS.list.stream().map(Ports::describe).toList()).isEmpty();
         return reply.toString();
+    }
+
+    private void adopt(EmbeddedChannel channel) {
+        channel.freezeTime();
+        channels.add(channel);
     }
 
     private static String describe(ILoggingEvent event) {

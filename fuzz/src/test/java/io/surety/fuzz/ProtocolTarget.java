@@ -44,6 +44,10 @@ final class ProtocolTarget {
                                 Specimen.readings(0, 3).encode(),
                                 Specimen.readings(0, 300).encode()),
                         bytes -> again(Specimen.READINGS, bytes))
+                .add(
+                        List.of(Events.rows(Events.HOMES, Events.HOMES_CSV.formatted(1))
+                                .encode()),
+                        bytes -> again(Events.HOMES, bytes))
                 .add(List.of(Specimen.requests(0, 20).encode()), bytes -> again(Specimen.REQUESTS, bytes));
     }
 

@@ -54,6 +54,15 @@ final class Specimen {
         simulation.network().eavesdrop((_, _) -> {});
     }
 
+    /** One that has also been through the {@link Events}. */
+    static Specimen eventful(FileSizes fileSizes, BiConsumer<String, byte[]> eavesdropper) {
+        Specimen specimen = new Specimen(fileSizes, eavesdropper);
+        specimen.simulation.network().eavesdrop(eavesdropper);
+        Events.playOn(specimen);
+        specimen.simulation.network().eavesdrop((_, _) -> {});
+        return specimen;
+    }
+
     static String resource(String name) {
         try (InputStream in = Objects.requireNonNull(Specimen.class.getResourceAsStream("/" + name))) {
             return new String(in.readAllBytes(), UTF_8);
@@ -91,7 +100,7 @@ final class Specimen {
         return simulation.await(gateway.route(stream));
     }
 
-    private void send(String stream, ReadingBatch batch) {
+    void send(String stream, ReadingBatch batch) {
         StreamRoute route = route(stream);
         route.split(batch)
                 .forEach(part -> simulation.await(gateway.ingest(

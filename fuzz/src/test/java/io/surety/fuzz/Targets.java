@@ -16,9 +16,12 @@ enum Targets {
     PEER_PORT(2_000, PeerTarget::node),
     FILES(2_000, FileTarget::create),
     BACKUP_INDEX(20_000, BackupTarget::create),
+    BACKUP_STEPS(1_000, StepTarget::create),
     FILE_CONTENTS(20_000, ContentTarget::create),
+    FEED_VALUES(10_000, FeedTarget::create),
     SESSIONS(10_000, SessionsTarget::create),
-    SNAPSHOTS(2_000, SnapshotTarget::create);
+    SNAPSHOTS(2_000, RestartTarget::ofThisVersion),
+    RELEASED_SNAPSHOTS(500, RestartTarget::ofLastRelease);
 
     final int inputs;
 

@@ -32,6 +32,15 @@ final class TextTarget {
             {"ts": "2027-01-15 09:00:05", "SERVICE": "b", "id": 2, "millis": NaN}
             """;
 
+    private static final String AUTUMN = """
+            title
+            31/10/2027 01:50:00;1.500;"a
+            note"
+            31/10/2027 02:30:00 to 31/10/2027 02:10:00;2;
+            31/10/2027 02:10:00;3;
+            31/10/2027 02:50:00;4;
+            31/10/2027 03:30:00;5;
+            """;
     private static final TextOptions SPREADSHEET = new TextOptions(
             ISO_8859_1,
             List.of("ts", "millis", "_"),
@@ -53,7 +62,10 @@ final class TextTarget {
                 .add(Decoders.utf8(CSV), text -> compare(TextReader.Format.CSV, text))
                 .add(Decoders.utf8(NDJSON), text -> compare(TextReader.Format.NDJSON, text))
                 .add(
-                        Decoders.utf8("title\n15/01/2027 09:00:05;1,5;x\n31/10/2027 02:30:00;\"2\";\n"),
+                        Decoders.utf8(Events.HOMES_CSV.formatted(1)),
+                        text -> read(TextReader.Format.CSV, text, Events.HOMES, TextOptions.DEFAULTS))
+                .add(
+                        Decoders.utf8("title\n15/01/2027 09:00:05;1,5;x\n31/10/2027 02:30:00;\"2\";\n", AUTUMN),
                         text -> read(TextReader.Format.CSV, text, Specimen.REQUESTS, SPREADSHEET));
     }
 
@@ -131,7 +143,7 @@ final class TextTarget {
     }
 
     /** Whatever is read, a partition must be able to decode, or it would refuse other senders' rows with it. */
-    private static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
+    static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
         Chunk chunk =
                 Uncheck.get(() -> TextReader.open(format, text, schema, options).read(ReadingBatch.MAX_ROWS));
         assertThat(ReadingBatch.decode(schema, chunk.readings().encode()).size()
