@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ final class LoadNotes implements Closeable {
 
     private final Path directory;
     private final Consumer<String> warnings;
+    private final CRC32C batches = new CRC32C();
     private NotesHead head;
     private @Nullable FileChannel file;
     private long endBytes;
@@ -105,9 +107,10 @@ final class LoadNotes implements Closeable {
         }
         int rows = (out.position() - BATCH_HEAD_BYTES) / Long.BYTES;
         if (rows > 0) {
-            write(head.encode(), 0);
+            writeHead();
             write(out.putInt(2 * Long.BYTES, rows), endBytes);
             endBytes += out.limit();
+            batches.update(out.rewind());
         }
     }
 
@@ -119,7 +122,7 @@ final class LoadNotes implements Closeable {
     /** Has a call record the load's position. Every batch must have been added. */
     void record(Call call) throws InterruptedException {
         head = head.with(head.confirmed(), Period.NONE);
-        write(head.encode(), 0);
+        writeHead();
         call.make(new ClockMove.Progress(head.id(), endBytes));
         setHead(head.with(endBytes, Period.NONE));
     }
@@ -127,8 +130,13 @@ final class LoadNotes implements Closeable {
     private void setHead(NotesHead next) {
         if (!next.equals(head)) {
             head = next;
-            write(head.encode(), 0);
+            writeHead();
         }
+    }
+
+    /** It vouches for the batches so far. The rows of a later one are still among its unanswered ones. */
+    private void writeHead() {
+        write(head.encode(endBytes, batches), 0);
     }
 
     private void write(ByteBuffer bytes, long position) {

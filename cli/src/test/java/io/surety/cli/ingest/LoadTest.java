@@ -31,6 +31,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -389,6 +390,29 @@ class LoadTest {
         assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 1 refused").contains("1 conflict");
         assertThat(replay(text + (START + 9000) + ",a,1\n")).startsWith("1 saved, 100 duplicate, 1 refused");
         assertThat(replay(text.replace(",a,", ",b,"))).startsWith("0 saved, 0 duplicate, 101 refused");
+    }
+
+    @Test
+    void noDamageToItsNotesMakesALoadCallSavedRowsLate() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 6).mapToObj(row -> 60L * row));
+        replay(text);
+        Path file;
+        try (Stream<Path> files = Files.list(directory.resolve(notesName))) {
+            file = files.findFirst().orElseThrow();
+        }
+        byte[] sound = Files.readAllBytes(file);
+        ManualClock clock = stream.clock;
+        skipOld = true;
+        for (int at = 0; at < sound.length; at += Integer.BYTES) {
+            byte[] flipped = sound.clone();
+            flipped[at] ^= (byte) (1 << at % 7);
+            byte[] cut = Arrays.copyOf(sound, at);
+            for (byte[] damaged : List.of(flipped, cut, Arrays.copyOf(cut, sound.length))) {
+                Files.write(file, damaged);
+                stream.clock = clock;
+                assertThat(replay(text)).as("byte %d", at).startsWith("0 saved").contains(" 0 refused");
+            }
+        }
     }
 
     @Test
