@@ -32,6 +32,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Readings at their keys' ids, and blocks of tiles](tiles.md)
 - [Blocks sorted by value, and one column codec](block-format.md)
 - [A snapshot stands on blocks](snapshots-and-blocks.md)
+- [A stream that retains its readings](retained-readings.md)
 
 ### The main job's operators
 

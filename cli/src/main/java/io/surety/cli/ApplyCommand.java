@@ -36,19 +36,24 @@ final class ApplyCommand implements Callable<Integer> {
         add(table, "stream", applied.streams());
         add(table, "task", applied.tasks());
         System.out.print(table);
+        for (JsonNode stream : reply.path("streams")) {
+            if (stream.has("state")) {
+                explain(stream, List.of("state"));
+            }
+        }
         for (JsonNode task : reply.path("tasks")) {
             if (dryRun) {
-                explain(task);
+                explain(task, List.of("graph", "plan", "shares", "state", "fallbacks"));
             }
         }
         return 0;
     }
 
-    private static void explain(JsonNode task) {
-        System.out.println("\n" + task.path("name").asString());
-        for (String section : List.of("graph", "plan", "shares", "state", "fallbacks")) {
+    private static void explain(JsonNode change, List<String> sections) {
+        System.out.println("\n" + change.path("name").asString());
+        for (String section : sections) {
             System.out.println("  " + section);
-            task.path(section).forEach(line -> System.out.println("    " + line.asString()));
+            change.path(section).forEach(line -> System.out.println("    " + line.asString()));
         }
     }
 

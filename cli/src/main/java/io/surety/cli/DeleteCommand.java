@@ -1,6 +1,9 @@
 package io.surety.cli;
 
+import io.surety.query.Json;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,11 +33,17 @@ final class DeleteCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        List<String> givenUp = new ArrayList<>();
         switch (kind) {
-            case TASK -> cluster.api().deleteTask(name);
+            case TASK ->
+                Json.MAPPER
+                        .readTree(cluster.api().deleteTaskAndTell(name))
+                        .path("gives_up")
+                        .forEach(loss -> givenUp.add(loss.asString()));
             case STREAM -> cluster.api().deleteStream(name);
         }
         System.out.println("Deleted " + kind + " " + name + ".");
+        givenUp.forEach(loss -> System.out.println("  With it goes " + loss + ". A stream's `retain` would keep it."));
         return 0;
     }
 }

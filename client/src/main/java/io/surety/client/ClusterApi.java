@@ -89,7 +89,14 @@ public final class ClusterApi {
     }
 
     public void deleteTask(String name) throws InterruptedException {
-        delete("/v1/tasks/" + URLEncoder.encode(name, UTF_8));
+        var _ = deleteTaskAndTell(name);
+    }
+
+    /** Returns the reply, whose {@code gives_up} says what history goes with the task. */
+    public String deleteTaskAndTell(String name) throws InterruptedException {
+        return change(
+                "/v1/tasks/" + URLEncoder.encode(name, UTF_8),
+                HttpRequest.newBuilder().DELETE());
     }
 
     public void deleteStream(String name) throws InterruptedException {

@@ -65,7 +65,9 @@ final class Starts {
                 ? earliest
                 : task.resultAfter(Collections.max(ifShared.values()));
         List<Long> counts = new ArrayList<>();
-        windows.forEach((measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first)));
+        long countsStart = Math.max(blocksFloor, neededAfter(draft, manifest, stream, first));
+        windows.forEach(
+                (measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first, countsStart)));
         draft.put(new TaskEntry(
                 task.id(),
                 task.definition(),
@@ -82,6 +84,21 @@ final class Starts {
         return first;
     }
 
+    /** A stream may retain far more than any window spans, and to count all that would only delay a first result. */
+    private static long neededAfter(Draft draft, Manifest manifest, StreamEntry stream, long first) {
+        if (stream.definition().retainMs() == 0) {
+            return Long.MIN_VALUE;
+        }
+        long longestWindow = Stream.concat(
+                        manifest.withInner().tasks().stream(),
+                        draft.map().tasksOf(stream.id()).stream().map(TaskEntry::definition))
+                .filter(task -> task.stream().equals(stream.name()))
+                .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()))
+                .max()
+                .orElseThrow();
+        return Math.min(first - 1, draft.dueThrough(stream)) - longestWindow;
+    }
+
     /** Windows that end after the returned slide are whole. Nothing precedes the origin, so nothing is missing there. */
     private static long wholeAfter(StreamEntry stream, long floor, long windowSeconds) {
         return floor <= stream.origin() ? stream.origin() : floor + windowSeconds;
@@ -93,14 +110,14 @@ final class Starts {
     }
 
     /** The id of counts that hold the whole window at {@code first}. A floor never falls, so they may have to be new. */
-    private static long countsFor(Draft draft, long streamId, Measure measure, long seconds, long first) {
+    private static long countsFor(Draft draft, long streamId, Measure measure, long seconds, long first, long start) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
         for (CountsEntry counts : stream.countsOf(measure)) {
             if (wholeAfter(stream, floorOf(draft, counts), seconds) < first) {
                 return counts.id();
             }
         }
-        long start = draft.markOf(FeedId.blocks(streamId, 0)).floor();
+
         CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
         draft.put(stream.withLayout(
                 stream.partitions(),

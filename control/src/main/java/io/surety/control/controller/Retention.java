@@ -47,6 +47,12 @@ final class Retention {
                 draft.advanceMark(output, needed - MARGIN_SLIDES, Long.MIN_VALUE);
             }
             long blocksFloor = stream.timetable().forgottenThrough(draft.clockMs(stream));
+            if (stream.definition().retainMs() > 0) {
+                blocksFloor = Math.min(
+                        blocksFloor,
+                        draft.dueThrough(stream)
+                                - Math.ceilDiv(stream.definition().retainMs(), 1000));
+            }
             // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
             blocksFloor = Math.min(
                     blocksFloor,

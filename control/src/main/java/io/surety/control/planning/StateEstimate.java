@@ -34,6 +34,7 @@ public final class StateEstimate {
     /** A group holds each value once, with its count. This is a day of 200 plugs: see journal/a-day-of-quantiles.md. */
     private static final double SELECTED_BYTES_PER_LARGE_GROUP = 630e3;
 
+    private static final String IF_NO_REPEATS = "    if values never repeat: up to ";
     private static final List<String> UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB");
 
     private final QueryPlan plan;
@@ -46,7 +47,7 @@ public final class StateEstimate {
         this.formatMs = formatMs;
         this.plan = plan;
         this.schema = stream.schema();
-        this.rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
+        this.rate = rateOf(stream);
     }
 
     /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
@@ -57,15 +58,36 @@ public final class StateEstimate {
                 + (copies.computing() < copies.voters()
                         ? " (only " + copies.computing() + " compute, and hold groups)"
                         : "")
-                + ", at "
-                + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
-                + " readings a second:");
+                + ", " + atRate(stream));
         estimate.addOpenReadings();
         plan.globals().stream().map(GlobalWindow::of).distinct().forEach(estimate::addCounts);
         if (plan.keyed() != null) {
             estimate.addKeyed(plan.keyed());
         }
         return estimate.lines;
+    }
+
+    /** What a stream's {@code retain} takes. Its tasks' windows share those readings. */
+    public static List<String> ofRetained(StreamDefinition stream, Redundancy copies, LongFunction<String> formatMs) {
+        double values = rateOf(stream) * stream.retainMs() / 1000 * storedColumns(stream.schema());
+        return List.of(
+                "for each of " + copies.voters() + " replicas, " + atRate(stream),
+                "  " + formatMs.apply(stream.retainMs()) + " of retained readings, which its tasks share: "
+                        + size(values * BLOCK_BYTES_PER_READING_AND_COLUMN) + " of disk",
+                IF_NO_REPEATS + size(values * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk");
+    }
+
+    private static double rateOf(StreamDefinition stream) {
+        return stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
+    }
+
+    private static String atRate(StreamDefinition stream) {
+        return "at " + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
+                + " readings a second:";
+    }
+
+    private static int storedColumns(StreamSchema schema) {
+        return Math.max(1, schema.valueColumns().size() + (schema.sequenceColumn() < 0 ? 0 : 1));
     }
 
     /** How many keys there are is not declared anywhere, so their cost is given by the hundred thousand. */
@@ -98,9 +120,7 @@ public final class StateEstimate {
     }
 
     private void addKeyed(KeyedPlan keyed) {
-        double values = rate
-                * keyed.longestWindowSeconds()
-                * Math.max(1, schema.valueColumns().size() + (schema.sequenceColumn() < 0 ? 0 : 1));
+        double values = rate * keyed.longestWindowSeconds() * storedColumns(schema);
         lines.add("  " + length(keyed.longestWindowSeconds()) + " of readings: "
                 + size(values * BLOCK_BYTES_PER_READING_AND_COLUMN) + " of disk");
         addIfNoRepeats(size(values * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk");
@@ -139,7 +159,7 @@ public final class StateEstimate {
     }
 
     private void addIfNoRepeats(String sizes) {
-        lines.add("    if values never repeat: up to " + sizes);
+        lines.add(IF_NO_REPEATS + sizes);
     }
 
     private String length(long seconds) {

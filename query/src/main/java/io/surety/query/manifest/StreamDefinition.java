@@ -1,6 +1,8 @@
 package io.surety.query.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.Vertex;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fixedRanges whether value-range boundaries stay where they are, whatever the load
  * @param partitions the fewest partitions that it should have; 0 leaves that to the controller
  * @param outage null if no second is ever held
+ * @param retainMs how long closed seconds are kept, whatever its tasks need; 0 if it does not say
  * @param derivation null for a stream that clients write
  */
 public record StreamDefinition(
@@ -26,6 +29,10 @@ public record StreamDefinition(
         int partitions,
         List<TopicMapping> mqtt,
         @Nullable Outage outage,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long retainMs,
+
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Derivation derivation) {
     public static final int MAX_PARTITIONS = 500;
 
@@ -54,28 +61,43 @@ public record StreamDefinition(
             int partitions,
             List<TopicMapping> mqtt,
             @Nullable Outage outage) {
-        this(name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, outage, null);
+        this(name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, outage, 0, null);
     }
 
     /** A vertex's output, shuffled by its first key column. The catalog gives it the terms of its clock's stream. */
     public static StreamDefinition derived(String name, Vertex vertex, String clockStream) {
         return new StreamDefinition(
-                name, vertex.output(), false, 0, false, 0, List.of(), null, new Derivation(vertex.name(), clockStream));
+                name,
+                vertex.output(),
+                false,
+                0,
+                false,
+                0,
+                List.of(),
+                null,
+                0,
+                new Derivation(vertex.name(), clockStream));
     }
 
     /** This derived stream with the terms of its clock's. Nothing is ever sent to it again, so it remembers nothing. */
     public StreamDefinition following(StreamDefinition clock) {
         StreamSchema timed = schema.withTimes(clock.schema.latenessMs(), clock.schema.aheadMs(), 0);
         return new StreamDefinition(
-                name, timed, clock.wallClock, 0, false, clock.partitions, List.of(), null, derivation);
+                name, timed, clock.wallClock, 0, false, clock.partitions, List.of(), null, 0, derivation);
     }
 
     public StreamDefinition withPartitions(int fewest) {
-        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage, derivation);
+        return new StreamDefinition(
+                name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage, retainMs, derivation);
     }
 
     public StreamDefinition withOutage(@Nullable Outage newOutage) {
         return new StreamDefinition(
-                name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage, derivation);
+                name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage, retainMs, derivation);
+    }
+
+    public StreamDefinition retaining(long newRetainMs) {
+        return new StreamDefinition(
+                name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, outage, newRetainMs, derivation);
     }
 }

@@ -6,6 +6,7 @@ import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.server.explain.LostHistory;
 import io.surety.server.request.Failures;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,16 @@ record ControlCalls(Gateway gateway) {
     }
 
     CompletableFuture<Reply> deleteTask(Request request) {
-        return change(request, ticket -> gateway.deleteTask(request.name(), ticket), Map.of("deleted", request.name()));
+        return new Tickets(gateway)
+                .use(
+                        request,
+                        ticket -> gateway.manifest().thenCompose(before -> {
+                            ObjectNode reply = Json.MAPPER.createObjectNode().put("deleted", request.name());
+                            LostHistory.of(request.name(), before)
+                                    .forEach(loss ->
+                                            reply.withArrayProperty("gives_up").add(loss));
+                            return answer(gateway.deleteTask(request.name(), ticket), reply);
+                        }));
     }
 
     CompletableFuture<Reply> deleteStream(Request request) {

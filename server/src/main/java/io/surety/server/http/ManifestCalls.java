@@ -5,11 +5,14 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
+import io.surety.control.planning.StateEstimate;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.server.explain.Explanation;
 import io.surety.sql.ManifestCompiler;
+import io.surety.sql.manifest.Durations;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +53,12 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
     private static ObjectNode explained(Applied applied, Manifest declared, Manifest current, ClusterStatus status) {
         Redundancy copies = new Redundancy(status.survive(), status.computing());
         ObjectNode reply = Json.MAPPER.valueToTree(applied);
+        for (int index = 0; index < declared.streams().size(); index++) {
+            StreamDefinition stream = declared.streams().get(index);
+            if (stream.retainMs() > 0 && reply.path("streams").path(index) instanceof ObjectNode change) {
+                StateEstimate.ofRetained(stream, copies, Durations::format).forEach(change.putArray("state")::add);
+            }
+        }
         for (JsonNode change : reply.path("tasks")) {
             for (TaskDefinition task : declared.tasks()) {
                 if (task.name().equals(change.path("name").asString())) {

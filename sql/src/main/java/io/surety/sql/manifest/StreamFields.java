@@ -24,6 +24,7 @@ public final class StreamFields {
     private static final int MAX_PRECISION = 18;
     private static final long MAX_RATE = 1_000_000_000;
     private static final Duration LONGEST = Duration.ofDays(7);
+    private static final Duration LONGEST_RETAIN = Duration.ofDays(366);
     private static final Pattern COLUMN_NAME = Pattern.compile("\\P{Cntrl}{1,64}");
     private static final Pattern DECIMAL = Pattern.compile("DECIMAL *\\( *(\\d{1,4}) *(?:, *(\\d{1,4}) *)?\\)");
     private static final List<String> CLOCKS = List.of("wall", "manual");
@@ -47,6 +48,7 @@ public final class StreamFields {
                 "outage",
                 "ahead",
                 "remember",
+                "retain",
                 "max_rate",
                 "partitions",
                 "clock",
@@ -57,17 +59,20 @@ public final class StreamFields {
         String name = stream.checkedName();
         StreamSchema schema = new StreamFields().schema(stream, kind);
         return new StreamDefinition(
-                name,
-                schema,
-                !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
-                stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0,
-                stream.get("value_ranges").isPresent()
-                        && stream.get("value_ranges").choice(VALUE_RANGES) == 1,
-                stream.get("partitions").isPresent()
-                        ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
-                        : 0,
-                MappingFields.read(stream.get("mqtt"), schema),
-                outage(stream.get("outage"), schema));
+                        name,
+                        schema,
+                        !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
+                        stream.get("max_rate").isPresent()
+                                ? stream.get("max_rate").wholeNumber(1, MAX_RATE)
+                                : 0,
+                        stream.get("value_ranges").isPresent()
+                                && stream.get("value_ranges").choice(VALUE_RANGES) == 1,
+                        stream.get("partitions").isPresent()
+                                ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
+                                : 0,
+                        MappingFields.read(stream.get("mqtt"), schema),
+                        outage(stream.get("outage"), schema))
+                .retaining(stream.get("retain").durationMs(0, LONGEST_RETAIN, Duration.ZERO));
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
@@ -93,6 +98,9 @@ public final class StreamFields {
         }
         out.put("ahead", Durations.format(schema.aheadMs()));
         out.put("remember", Durations.format(schema.rememberMs()));
+        if (stream.retainMs() > 0) {
+            out.put("retain", Durations.format(stream.retainMs()));
+        }
         if (stream.maxRate() > 0) {
             out.put("max_rate", stream.maxRate());
         }
