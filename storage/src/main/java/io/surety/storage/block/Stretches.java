@@ -62,7 +62,8 @@ final class Stretches {
                 return stretch;
             }
         }
-        int length = directory.startAt(end) - directory.startAt(first);
+        int length = (int) Math.min(
+                directory.startAt(end) - directory.startAt(first), log.get().valueBytes(slide - 1, slide));
         // With room for the ends of its chunks, their checksums, and a somewhat longer stretch later.
         int capacity = length + length / 16 + 3 * SlideLog.CHUNK_BYTES;
         long mostBytes = Math.min(MOST_BYTES, (long) MOST_SLIDES * directory.startAt(directory.tiles()));

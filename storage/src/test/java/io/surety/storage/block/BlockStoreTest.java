@@ -86,6 +86,19 @@ class BlockStoreTest {
                 .containsExactlyElementsOf(added);
     }
 
+    @Test
+    void aDirectoryThatClaimsMoreThanItsBlockHasTakesNoHeapForThat() {
+        // One row in one tile, which is numbered 0 and ends after 64 MiB.
+        byte[] block = Arrays.copyOf(new byte[] {2, 1, 1, 0, 0, 0, 0, 0, 4}, 2 * BlockFormat.FIRST_READ_BYTES);
+        store.closeThrough(SLIDE);
+        log.cutAfter(SLIDE - 1);
+        log.append(new Span(SLIDE - 1, SLIDE, List.of(new Span.Item(SLIDE, block))));
+
+        var _ = store.readTiles(SLIDE, 0, 1);
+
+        assertThat(store.cachedBytes()).isBetween(1L, 1L << 20);
+    }
+
     /** Its directory is longer than the first read. */
     @Test
     void someTilesOfALargeBlockAreReadWithoutTheRest() {
