@@ -9,6 +9,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.read.ListAppender;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -41,12 +42,33 @@ final class Ports {
         ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).addAppender(COMPLAINTS);
     }
 
+    /** Netty's runs its tasks at each flush, even inside another task, as a real loop never does. */
+    private static final class LoopChannel extends EmbeddedChannel {
+        private boolean running;
+
+        LoopChannel(ChannelHandler... handlers) {
+            super(handlers);
+        }
+
+        @Override
+        public void runPendingTasks() {
+            if (!running) {
+                running = true;
+                try {
+                    super.runPendingTasks();
+                } finally {
+                    running = false;
+                }
+            }
+        }
+    }
+
     final Specimen specimen = new Specimen();
 
     /** Each has a loop of its own, which must outlive it as a real one does: work that connections share may be queued there. */
     private final List<EmbeddedChannel> channels = new ArrayList<>();
 
-    private final EmbeddedChannel background = new EmbeddedChannel();
+    private final EmbeddedChannel background = new LoopChannel();
     private final ScheduledExecutorService executor = background.eventLoop();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final MeteredGateway gateway = new MeteredGateway(specimen.gateway, registry);
@@ -63,19 +85,19 @@ final class Ports {
     }
 
     String http(byte[] input) {
-        EmbeddedChannel channel = new EmbeddedChannel();
+        EmbeddedChannel channel = new LoopChannel();
         http.serve(channel.pipeline());
         return talk(channel, input);
     }
 
     String mqtt(byte[] input) {
-        EmbeddedChannel channel = new EmbeddedChannel(new IdleStateHandler(0, 0, 0));
+        EmbeddedChannel channel = new LoopChannel(new IdleStateHandler(0, 0, 0));
         mqtt.serve(channel.pipeline());
         return talk(channel, input);
     }
 
     String binary(byte[] input) {
-        return talk(new EmbeddedChannel(new BinaryConnection(gateway, Access.OPEN, budget)), input);
+        return talk(new LoopChannel(new BinaryConnection(gateway, Access.OPEN, budget)), input);
     }
 
     /** Gives the reply. Fails if a node halts, or the server logs a warning, as it does for its own bugs. */

@@ -14,8 +14,12 @@ final class StepTarget {
     private static final long BACKUP = 7;
     private static final int VERSION = 1;
 
-    private final Specimen specimen = new Specimen();
+    /** What the cluster allocates counts against each input, and its simulated files grow. */
+    private static final int CALLS_PER_CLUSTER = 250;
+
     private final Decoders decoders = new Decoders(SuretyException.class);
+    private Specimen specimen = new Specimen();
+    private int calls;
 
     private StepTarget() {}
 
@@ -44,6 +48,10 @@ final class StepTarget {
     }
 
     private byte[] call(Step<?, ?> step, byte[] request) {
+        if (++calls % CALLS_PER_CLUSTER == 0) {
+            specimen = new Specimen();
+            var _ = cut();
+        }
         ByteWriter out = new ByteWriter().putByte(VERSION).putRaw(request, 0, request.length);
         byte[] sealed = out.putInt(Crc32c.of(out.toBytes(), 0, out.size())).toBytes();
         try {
