@@ -2,6 +2,7 @@ package io.surety.ingest.log;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.Arrays;
 
 /** A count for each partition. Counts only grow and merge by max, so news of them may be repeated or reordered. */
@@ -76,7 +77,12 @@ public final class Tally {
     public static Tally read(ByteReader in) {
         Tally tally = new Tally();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            tally.raise(in.getCount(Integer.MAX_VALUE), in.getVarint());
+            int partition = in.getCount(Integer.MAX_VALUE);
+            long count = in.getVarint();
+            if (count < 0 || count > Long.MAX_VALUE - tally.sum) {
+                throw new MalformedBytesException("a tally has the count " + count);
+            }
+            tally.raise(partition, count);
         }
         return tally;
     }

@@ -359,7 +359,7 @@ public final class HashKeyTable implements KeyTable {
 
     static HashKeyTable read(StreamSchema schema, long seed, ByteReader in) {
         HashKeyTable keys = new HashKeyTable(schema, seed);
-        keys.idLimit = in.getCount(MAX_KEYS);
+        keys.idLimit = in.getCount(Math.min(MAX_KEYS, PackedLongs.mostValuesIn(in.remaining())));
         keys.sweepHand = in.getCount(keys.idLimit);
         keys.resize(keys.idLimit);
         keys.index.read(in, keys.idLimit);

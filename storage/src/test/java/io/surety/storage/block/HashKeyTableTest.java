@@ -1,6 +1,7 @@
 package io.surety.storage.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -135,5 +136,12 @@ class HashKeyTableTest {
         }
         assertThat(keys.idLimit()).as("ids are reused").isLessThan(model.size() / 10);
         return ids;
+    }
+
+    @Test
+    void moreKeysThanItsBytesCouldHoldAreRefusedBeforeRoomIsMadeForThem() {
+        byte[] stored = new ByteWriter().putVarint(1_000_000).putVarint(0).toBytes();
+        assertThatThrownBy(() -> HashKeyTable.read(SCHEMA, 1, new ByteReader(stored)))
+                .hasMessageContaining("1000000");
     }
 }
