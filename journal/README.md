@@ -116,6 +116,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Which parsers read CSV and NDJSON](text-parsing.md)
 - [A doubt is settled from the whole text](doubts-in-text.md)
 - [Kafka Connect: when to commit, and what a record is](kafka-connect.md)
+- [Webhooks: who sends, where the cursor lives, and where the secrets do](webhooks.md)
 - [Kafka records by row](kafka-rows.md)
 - [Certificates before there is a cluster](secrets.md)
 - [Counting every result once, for longer than it is kept](the-record.md)

@@ -1,12 +1,25 @@
 package io.surety.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a manifest. */
-public record Applied(List<Change> streams, List<Change> tasks) {
+public record Applied(
+        List<Change> streams,
+        List<Change> tasks,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Change> webhooks) {
+    public Applied {
+        webhooks = Objects.requireNonNullElse(webhooks, List.of());
+    }
+
+    public Applied(List<Change> streams, List<Change> tasks) {
+        this(streams, tasks, List.of());
+    }
+
     /**
-     * What became of one stream or task.
+     * What became of one stream, task or webhook.
      *
      * @param action created, updated or unchanged
      * @param fromSlide the first window_end that the change affects, if known yet. If unchanged, that of the last change

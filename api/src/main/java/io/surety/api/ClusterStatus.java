@@ -34,6 +34,7 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<StreamStatus> streams,
         List<TaskStatus> tasks,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Webhooks.Status> webhooks,
         List<String> missingReplicas,
         List<Decision> decisions,
         long diskFreeBytes) {

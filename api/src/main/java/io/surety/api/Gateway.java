@@ -98,6 +98,8 @@ public interface Gateway {
 
     MqttSessions sessions();
 
+    Webhooks webhooks();
+
     CompletableFuture<StreamRoute> route(String stream);
 
     /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */

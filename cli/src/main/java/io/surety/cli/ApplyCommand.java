@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "apply", description = "Create or update a manifest's streams and tasks, all or nothing.")
+@Command(name = "apply", description = "Create or update a manifest's streams, tasks and webhooks, all or nothing.")
 final class ApplyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The manifest, in YAML or JSON; - for standard input.")
     String file = "";
@@ -35,6 +35,7 @@ final class ApplyCommand implements Callable<Integer> {
         Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
         add(table, "stream", applied.streams());
         add(table, "task", applied.tasks());
+        add(table, "webhook", applied.webhooks());
         System.out.print(table);
         for (JsonNode stream : reply.path("streams")) {
             if (stream.has("state")) {

@@ -10,11 +10,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "delete", description = "Delete a task with its results, or a stream with its readings, for good.")
+@Command(
+        name = "delete",
+        description = "Delete a task with its results, a stream with its readings, or a webhook, for good.")
 final class DeleteCommand implements Callable<Integer> {
     enum Kind {
         TASK,
-        STREAM;
+        STREAM,
+        WEBHOOK;
 
         @Override
         public String toString() {
@@ -22,7 +25,10 @@ final class DeleteCommand implements Callable<Integer> {
         }
     }
 
-    @Parameters(index = "0", paramLabel = "task|stream", description = "A stream that a task reads cannot be deleted.")
+    @Parameters(
+            index = "0",
+            paramLabel = "task|stream|webhook",
+            description = "A stream that a task reads cannot be deleted.")
     Kind kind = Kind.TASK;
 
     @Parameters(index = "1", paramLabel = "NAME", description = "Its name in the manifest.")
@@ -40,6 +46,7 @@ final class DeleteCommand implements Callable<Integer> {
                         .readTree(cluster.api().deleteTaskAndTell(name))
                         .path("gives_up")
                         .forEach(loss -> givenUp.add(loss.asString()));
+            case WEBHOOK -> cluster.api().deleteWebhook(name);
             case STREAM -> cluster.api().deleteStream(name);
         }
         System.out.println("Deleted " + kind + " " + name + ".");

@@ -10,6 +10,8 @@ import io.surety.platform.host.MarkingPacer;
 import io.surety.server.Server;
 import io.surety.server.access.Access;
 import io.surety.server.access.NodeSecrets;
+import io.surety.server.webhook.Receivers;
+import io.surety.server.webhook.Senders;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,6 +68,14 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     Path secretsDirectory;
 
+    @Option(
+            names = "--receivers",
+            paramLabel = "FILE",
+            description =
+                    "The only places that webhooks may send to. Default: receivers.yaml in --secrets, or else none.")
+    @Nullable
+    Path receiversFile;
+
     @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
     boolean insecure;
 
@@ -103,16 +113,25 @@ final class NodeCommand implements Callable<Integer> {
         Server.start(
                 started.join(),
                 secrets == null ? Access.OPEN : secrets.clients(),
+                receivers(),
                 listenHost,
                 ports.http(),
                 ports.ingest(),
                 ports.mqtt());
+        new Senders(started.join(), receivers()).start();
 
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);
         // A node only says that it is leaving, and then crashes, so recovery is the one path and is always tested.
         Thread.currentThread().join();
         return 0;
+    }
+
+    private Receivers receivers() {
+        return new Receivers(
+                receiversFile == null && secretsDirectory != null
+                        ? secretsDirectory.resolve(Receivers.FILE_NAME)
+                        : receiversFile);
     }
 
     private void requireSound(InetAddress listenAddress) {

@@ -94,6 +94,20 @@ final class StatusCommand implements Callable<Integer> {
                                 task.lagSeconds(),
                                 RecordCommand.listed(task.results()),
                                 cause(task)));
+        new Table("webhook", "state", "node", "sent through", "lag (s)", "last missed", "cause")
+                .print(
+                        status.webhooks(),
+                        (table, webhook) -> table.add(
+                                webhook.name(),
+                                webhook.state(),
+                                webhook.node(),
+                                webhook.through(),
+                                webhook.lagSeconds(),
+                                webhook.missed() == null
+                                        ? null
+                                        : webhook.missed().first() + ".."
+                                                + webhook.missed().last(),
+                                webhook.cause()));
         new Table("missing replica").print(status.missingReplicas(), Table::add);
         List<ClusterStatus.Decision> recent = status.decisions().stream()
                 .sorted(Comparator.comparingLong(ClusterStatus.Decision::atMs))

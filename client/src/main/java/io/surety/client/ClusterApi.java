@@ -31,8 +31,8 @@ import java.util.regex.Pattern;
  */
 public final class ClusterApi {
     private static final String STATUS = "/v1/status";
-    private static final Pattern TAKES_A_TICKET =
-            Pattern.compile("/v1/(apply|survive|(tasks|streams)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
+    private static final Pattern TAKES_A_TICKET = Pattern.compile(
+            "/v1/(apply|survive|(tasks|streams|webhooks)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
     private static final Pattern TICKET = Pattern.compile("\"ticket\":\"([^\"]+)\"");
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -101,6 +101,10 @@ public final class ClusterApi {
 
     public void deleteStream(String name) throws InterruptedException {
         delete("/v1/streams/" + URLEncoder.encode(name, UTF_8));
+    }
+
+    public void deleteWebhook(String name) throws InterruptedException {
+        delete("/v1/webhooks/" + URLEncoder.encode(name, UTF_8));
     }
 
     /** A removal has no ticket, so a refusal that follows an attempt of unknown outcome fails as {@code UNAVAILABLE}. */

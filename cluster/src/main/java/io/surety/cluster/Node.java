@@ -17,12 +17,14 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.api.Webhooks;
 import io.surety.backup.CaptureFiles;
 import io.surety.backup.Staging;
 import io.surety.backup.StepServer;
 import io.surety.cluster.gateway.BackupRequests;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.gateway.WebhookRequests;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
 import io.surety.dataflow.load.BatchQueue;
@@ -150,6 +152,11 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return done(serve(_ -> member().control().current()));
+    }
+
+    @Override
+    public Webhooks webhooks() {
+        return new WebhookRequests(loop, () -> member().servingWith(), () -> member().requests());
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Redundancy;
+import io.surety.api.Webhooks;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Request;
 import io.surety.control.history.History;
@@ -22,7 +23,7 @@ public final class ControlCalls {
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}
 
-    /** A stream or task to delete. */
+    /** A stream, task or webhook to delete. */
     public record Delete(String name, Request request) {}
 
     /** What a manifest did, and the version that holds it. */
@@ -46,6 +47,9 @@ public final class ControlCalls {
 
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
+
+    /** How far a node has got with its webhooks. */
+    public record Sent(String node, List<Webhooks.Report> reports) {}
 
     /** The last slide of a partition that is being split. */
     public record Fenced(long streamId, int partition, long slide) {}
@@ -71,6 +75,8 @@ public final class ControlCalls {
     public static final Method<Survive, Long> SURVIVE = edit("survive", Codec.json(Survive.class));
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
+    public static final Method<Delete, Long> DELETE_WEBHOOK = edit("delete-webhook", Codec.json(Delete.class));
+    public static final Method<Sent, Long> WEBHOOKS_SENT = edit("webhooks-sent", Codec.json(Sent.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 

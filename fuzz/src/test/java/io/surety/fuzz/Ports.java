@@ -23,6 +23,7 @@ import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
+import io.surety.server.webhook.Receivers;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class Ports {
     private final Merger merger = new Merger(gateway, executor);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
     private final Endpoints endpoints =
-            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor);
+            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor, Receivers.NONE);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
     private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget, 32 << 20);

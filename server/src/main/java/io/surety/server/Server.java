@@ -21,6 +21,7 @@ import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
 import io.surety.server.watch.RefusalLog;
 import io.surety.server.watch.StatusLog;
+import io.surety.server.webhook.Receivers;
 import io.surety.sql.ManifestCompiler;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -82,13 +83,35 @@ public final class Server implements AutoCloseable {
      * @throws UncheckedIOException if a port cannot be bound
      */
     public static Server start(
+            Gateway gateway,
+            Access access,
+            Receivers receivers,
+            String bindHost,
+            int httpPort,
+            int ingestPort,
+            int mqttPort) {
+        return start(
+                gateway,
+                access,
+                receivers,
+                bindHost,
+                httpPort,
+                ingestPort,
+                mqttPort,
+                HTTP_BUDGET_BYTES,
+                BINARY_BUDGET_BYTES);
+    }
+
+    /** The same, for a node that has no receivers of webhooks. */
+    public static Server start(
             Gateway gateway, Access access, String bindHost, int httpPort, int ingestPort, int mqttPort) {
-        return start(gateway, access, bindHost, httpPort, ingestPort, mqttPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
+        return start(gateway, access, Receivers.NONE, bindHost, httpPort, ingestPort, mqttPort);
     }
 
     static Server start(
             Gateway node,
             Access access,
+            Receivers receivers,
             String bindHost,
             int httpPort,
             int ingestPort,
@@ -101,7 +124,12 @@ public final class Server implements AutoCloseable {
         Server server = new Server(access.secured());
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(
-                gateway, merger, registry, new Parsers(server.parsers, server.largeParsers), server.compiler);
+                gateway,
+                merger,
+                registry,
+                new Parsers(server.parsers, server.largeParsers),
+                server.compiler,
+                receivers);
         ClientFiles files = ClientFiles.ofThisProcess();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);

@@ -1,6 +1,7 @@
 package io.surety.server;
 
 import io.surety.server.access.Access;
+import io.surety.server.webhook.Receivers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,8 @@ final class FakeCluster implements AutoCloseable {
     FakeCluster(long binaryBudgetBytes) throws IOException {
         for (int node = 0; node < 3; node++) {
             gateways.add(new FakeGateway(saved));
-            servers.add(
-                    Server.start(gateways.getLast(), Access.OPEN, "127.0.0.1", 0, 0, 0, 1 << 20, binaryBudgetBytes));
+            servers.add(Server.start(
+                    gateways.getLast(), Access.OPEN, Receivers.NONE, "127.0.0.1", 0, 0, 0, 1 << 20, binaryBudgetBytes));
             ingest.add(new Relay(servers.getLast().ingestPort()));
             http.add(new Relay(servers.getLast().httpPort()));
         }

@@ -20,6 +20,7 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.api.Webhooks;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -167,6 +168,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public Webhooks webhooks() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public MqttSessions sessions() {
         return sessions;
     }
@@ -308,6 +314,7 @@ final class FakeGateway implements Gateway {
                 3,
                 1,
                 "n1",
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -9,6 +9,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
+import io.surety.server.webhook.Receivers;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,7 +37,8 @@ class HttpTest {
     private static final String CSV = "Content-Type: text/csv";
 
     private final FakeGateway gateway = new FakeGateway();
-    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0, 8 << 20, 1 << 20);
+    private final Server server =
+            Server.start(gateway, Access.OPEN, Receivers.NONE, "127.0.0.1", 0, 0, 0, 8 << 20, 1 << 20);
 
     @AfterEach
     void close() {

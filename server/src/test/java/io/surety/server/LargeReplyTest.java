@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.query.Json;
 import io.surety.server.access.Access;
+import io.surety.server.webhook.Receivers;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,7 +20,8 @@ class LargeReplyTest {
     private static HttpResponse<byte[]> post(String rows, long budgetBytes) throws IOException, InterruptedException {
         FakeGateway gateway = new FakeGateway();
         gateway.horizonMs = 1000;
-        try (Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0, budgetBytes, 1 << 20);
+        try (Server server =
+                        Server.start(gateway, Access.OPEN, Receivers.NONE, "127.0.0.1", 0, 0, 0, budgetBytes, 1 << 20);
                 HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
                     HttpRequest.newBuilder(URI.create(

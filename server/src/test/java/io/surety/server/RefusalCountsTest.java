@@ -8,6 +8,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
 import io.surety.server.access.Access;
+import io.surety.server.webhook.Receivers;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,7 +28,8 @@ class RefusalCountsTest {
     private static final int BUDGET_BYTES = 1 << 20;
 
     private final FakeGateway gateway = new FakeGateway();
-    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0, 8 << 20, BUDGET_BYTES);
+    private final Server server =
+            Server.start(gateway, Access.OPEN, Receivers.NONE, "127.0.0.1", 0, 0, 0, 8 << 20, BUDGET_BYTES);
     private final HttpClient http = HttpClient.newHttpClient();
 
     @AfterEach

@@ -17,6 +17,7 @@ import io.surety.server.http.Parsers;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
+import io.surety.server.webhook.Receivers;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +42,8 @@ class UnreadReplyTest {
                 new Merger(gateway, channel.eventLoop()),
                 registry,
                 new Parsers(Runnable::run, Runnable::run),
-                Runnable::run);
+                Runnable::run,
+                Receivers.NONE);
         new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget)
                 .serve(channel.pipeline());
         channel.writeInbound(Unpooled.copiedBuffer("GET " + path + " HTTP/1.1\r\n\r\n", UTF_8));

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.ResultsGoneException;
+import io.surety.api.Webhooks;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -90,6 +94,24 @@ class BackupTest {
                         .isEqualTo(end > from && end - seconds < to ? gap : null);
             }
         });
+    }
+
+    @Test
+    void aWebhookGoesOnPastItsCursorWithEveryRow() {
+        fleet.start("");
+        Gateway sender = fleet.cluster.gateway(3);
+        simulation.await(sender.apply(
+                new Manifest(List.of(), List.of(), List.of(new WebhookDefinition("h", "sums", "pager"))), false));
+        Webhooks.Duty duty = simulation.await(sender.webhooks().duties()).getFirst();
+        long sent = duty.cursor().windowEnd();
+        simulation.await(sender.webhooks()
+                .report(List.of(new Webhooks.Report(duty.id(), new Webhooks.Cursor(sent, true, null, null), false))));
+        backUp();
+        restore(3);
+        goOnAndCheck();
+
+        assertThat(simulation.await(fleet.cluster.gateway(2).webhooks().duties()))
+                .containsExactly(duty.at(Webhooks.Cursor.before(sent + 1)));
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.surety.api.KeptBatches;
 import io.surety.backup.Salvage;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.WebhookDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +54,20 @@ class SalvageTest {
         restore();
 
         goOnAndCheck();
+    }
+
+    @Test
+    void aWebhookBeginsAfreshWithItsTask() {
+        fleet.start(", partitions: 1");
+        WebhookDefinition webhook = new WebhookDefinition("h", "sums", "pager");
+        fleet.simulation.await(
+                fleet.cluster.gateway(0).apply(new Manifest(List.of(), List.of(), List.of(webhook)), false));
+        fleet.run(1);
+        copy(0);
+        restore();
+
+        assertThat(fleet.simulation.await(fleet.cluster.gateway(0).manifest()).webhooks())
+                .containsExactly(webhook);
     }
 
     @Test

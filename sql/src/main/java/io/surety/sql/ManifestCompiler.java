@@ -20,6 +20,7 @@ import io.surety.sql.manifest.Durations;
 import io.surety.sql.manifest.Entry;
 import io.surety.sql.manifest.InputContracts;
 import io.surety.sql.manifest.StreamFields;
+import io.surety.sql.manifest.WebhookFields;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +64,8 @@ public final class ManifestCompiler {
      * @throws SuretyException naming the place and the cause
      */
     public static Manifest compile(String text, Manifest current) {
-        return new ManifestCompiler(current, Entry.parse(text).withFields("streams", "tables", "tasks")).compile();
+        return new ManifestCompiler(current, Entry.parse(text).withFields("streams", "tables", "tasks", "webhooks"))
+                .compile();
     }
 
     /** A {@link Replanner}. A stored task stays on its stream, so this shuffles nothing. */
@@ -91,6 +93,9 @@ public final class ManifestCompiler {
             ContractFields.write(task.contract(), out.putObject("contract"));
             out.put("retain", Durations.format(task.retainMs()));
         }
+        manifest.webhooks()
+                .forEach(webhook -> WebhookFields.write(
+                        webhook, root.withObjectProperty("webhooks").putObject(webhook.name())));
         return root.toPrettyString();
     }
 
@@ -114,7 +119,13 @@ public final class ManifestCompiler {
         }
         List<TaskDefinition> tasks =
                 root.get("tasks").entries().stream().map(this::planOnce).toList();
-        Manifest declared = new Manifest(List.copyOf(streams), tasks);
+        List<String> taskNames = new Names().taskNames();
+        Manifest declared = new Manifest(
+                List.copyOf(streams),
+                tasks,
+                root.get("webhooks").entries().stream()
+                        .map(entry -> WebhookFields.read(entry, taskNames))
+                        .toList());
         // A change to a stream or a task must also suit the running tasks that this manifest does not mention.
         Manifest all = current.with(declared);
         all.tasks().stream()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.api.NodeAddress;
 import io.surety.platform.host.DirectoryLock;
+import io.surety.server.webhook.Receivers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -44,6 +45,8 @@ final class NodeProcess {
         command.addAll(NodeJvm.command(jvmOptions));
         command.addAll(List.of("node", "--id", address.id(), "--dir", directory.toString()));
         command.addAll(List.of("--port", Integer.toString(ports.http()), "--seeds", seeds));
+        command.addAll(List.of(
+                "--receivers", clusterDirectory.resolve(Receivers.FILE_NAME).toString()));
         if (secrets != null) {
             command.addAll(List.of("--secrets", secrets.toString()));
         }

@@ -72,7 +72,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Manifest> manifest() {
-        return control.refresh().thenApply(state -> state.map().manifest());
+        return control.refresh().thenApply(ControlState::manifest);
     }
 
     /** The record can be large, so it is read off the main loop. */
@@ -107,8 +107,10 @@ public final class ClientRequests {
                                     .map(change -> inForce(state, change))
                                     .toList();
                             return Async.all(loop, streams)
-                                    .thenApply(all ->
-                                            new Applied(all, outcome.applied().tasks()));
+                                    .thenApply(all -> new Applied(
+                                            all,
+                                            outcome.applied().tasks(),
+                                            outcome.applied().webhooks()));
                         }));
     }
 
@@ -262,8 +264,7 @@ public final class ClientRequests {
     }
 
     /** An earlier call, which got no answer, may have deleted it. So "not found" too must hold at every node. */
-    private CompletableFuture<ControlState> delete(
-            Method<ControlCalls.Delete, Long> method, String name, Ticket ticket) {
+    CompletableFuture<ControlState> delete(Method<ControlCalls.Delete, Long> method, String name, Ticket ticket) {
         ControlCalls.Delete order = new ControlCalls.Delete(name, new Request(ticket));
         CompletableFuture<ControlState> deleted =
                 Async.then(loop, control.ask(method, order, ControlView.PATIENCE_MS), announcer::announce);

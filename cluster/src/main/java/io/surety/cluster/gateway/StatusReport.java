@@ -52,6 +52,7 @@ public final class StatusReport {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 diskFreeBytes);
     }
 
@@ -117,6 +118,9 @@ public final class StatusReport {
                                     report.map(ControlCalls.Report::tasks).orElse(List.of()),
                                     state,
                                     links.clock().nowMs()),
+                            state.webhooks().stream()
+                                    .map(webhook -> WebhookRequests.statusOf(webhook, state))
+                                    .toList(),
                             report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
                             state.map().decisions(),
                             links.platform().disk().freeBytes());

@@ -26,7 +26,8 @@ public final class CarriedMap {
                                 newest.clocks(),
                                 marks(logged, newest),
                                 newest.attendance(),
-                                newest.settled())
+                                newest.settled(),
+                                newest.webhooks())
                         : logged,
                 nowMs);
         draft.skipVersionsThrough(newest.version());

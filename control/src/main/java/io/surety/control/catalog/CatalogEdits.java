@@ -61,7 +61,10 @@ public final class CatalogEdits {
         Capacity.requireRoomInMap(before, after);
         return new Applied(
                 streams,
-                tasks.stream().map(change -> withFirstResult(after, change)).toList());
+                tasks.stream().map(change -> withFirstResult(after, change)).toList(),
+                manifest.webhooks().stream()
+                        .map(webhook -> WebhookEdits.apply(draft, webhook))
+                        .toList());
     }
 
     private static Applied.Change withFirstResult(ClusterMap map, Applied.Change change) {
@@ -91,6 +94,7 @@ public final class CatalogEdits {
 
     static void removeTask(Draft draft, TaskEntry task) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        WebhookEdits.of(draft, task).forEach(webhook -> WebhookEdits.delete(draft, webhook, "its task was deleted"));
         draft.removeTask(task.id());
         ClusterMap without = draft.map();
         List<CountsEntry> stillUsed = stream.counts().stream()

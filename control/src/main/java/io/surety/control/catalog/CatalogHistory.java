@@ -28,7 +28,9 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
             Applied changes,
             @Nullable Refusal refusal) {
         int size() {
-            return changes.streams().size() + changes.tasks().size();
+            return changes.streams().size()
+                    + changes.tasks().size()
+                    + changes.webhooks().size();
         }
     }
 
@@ -59,7 +61,8 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
                 .toList();
         return new Applied(
                 later.stream().flatMap(changes -> changes.streams().stream()).toList(),
-                later.stream().flatMap(changes -> changes.tasks().stream()).toList());
+                later.stream().flatMap(changes -> changes.tasks().stream()).toList(),
+                later.stream().flatMap(changes -> changes.webhooks().stream()).toList());
     }
 
     private void requireAllAfter(long since) {

@@ -169,7 +169,7 @@ public record ClusterMap(
                 .toList();
     }
 
-    /** What users have declared. */
+    /** The streams and tasks that users have declared. */
     public Manifest manifest() {
         return new Manifest(
                 streams.stream()

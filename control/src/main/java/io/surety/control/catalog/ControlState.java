@@ -1,10 +1,12 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.api.ClockState;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Identity;
+import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +17,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that the control group has decided, but for results. Clocks and marks change often, so they travel apart
+ * Everything that the control group has decided, but for results. Clocks, marks and webhooks' cursors change often, so they travel apart
  * from the map.
  *
  * @param clocks the manual clocks, by stream id
@@ -28,8 +30,10 @@ public record ControlState(
         SortedMap<Long, ManualClock> clocks,
         SortedMap<String, Mark> marks,
         Attendance attendance,
-        SortedMap<Long, Long> settled) {
+        SortedMap<Long, Long> settled,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WebhookEntry> webhooks) {
     public ControlState {
+        webhooks = Objects.requireNonNullElse(webhooks, List.of());
         attendance = Objects.requireNonNullElse(attendance, Attendance.FULL);
     }
 
@@ -40,10 +44,11 @@ public record ControlState(
             SortedMap<Long, ManualClock> clocks,
             SortedMap<String, Mark> marks,
             Attendance attendance,
-            SortedMap<Long, Long> settled) {
+            SortedMap<Long, Long> settled,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WebhookEntry> webhooks) {
         /** The whole state, given its map. */
         public ControlState with(ClusterMap whole) {
-            return new ControlState(version, whole, clocks, marks, attendance, settled);
+            return new ControlState(version, whole, clocks, marks, attendance, settled, webhooks);
         }
 
         /** Whether it was drafted on a state. Only a resumption skips versions. */
@@ -90,7 +95,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 Backups.NONE);
-        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), List.of());
     }
 
     /** The founding state with the members and control nodes that were last heard of, for a node that has stored no other. */
@@ -105,16 +110,26 @@ public record ControlState(
 
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
-        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled);
+        return new Update(
+                version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled, webhooks);
     }
 
     public ControlState apply(Update update) {
         return update.with(update.map == null ? map : update.map);
     }
 
+    /** What users have declared. */
+    public Manifest manifest() {
+        Manifest placed = map.manifest();
+        return new Manifest(
+                placed.streams(),
+                placed.tasks(),
+                webhooks.stream().map(WebhookEntry::definition).toList());
+    }
+
     /** With another cluster's nodes. */
     ControlState with(ClusterMap other) {
-        return new ControlState(version, other, clocks, marks, Attendance.FULL, settled);
+        return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, webhooks);
     }
 
     /** For a started stream. It only grows, and is always past the clock as of this state's commit. */

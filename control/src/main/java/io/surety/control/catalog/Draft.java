@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,7 @@ public final class Draft {
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
     private final Map<Long, VertexEntry> vertices = new TreeMap<>();
+    private final Map<String, WebhookEntry> webhooks = new LinkedHashMap<>();
     private final SortedMap<Long, TaskStop> stopped;
     private final SortedMap<Long, String> pushedBack;
     private final List<ClusterStatus.Decision> decisions;
@@ -63,6 +65,7 @@ public final class Draft {
         map.streams().forEach(stream -> streams.put(stream.id(), stream));
         map.tasks().forEach(task -> tasks.put(task.id(), task));
         map.vertices().forEach(vertex -> vertices.put(vertex.id(), vertex));
+        base.webhooks().forEach(webhook -> webhooks.put(webhook.name(), webhook));
         stopped = new TreeMap<>(map.stopped());
         pushedBack = new TreeMap<>(map.pushedBack());
         enrolments = new ArrayList<>(map.enrolments());
@@ -105,7 +108,8 @@ public final class Draft {
             long ahead = dueThrough(stream) + BoundaryMoves.leadSlides(map, stream);
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
-        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled);
+        return new ControlState(
+                version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled, webhooks());
     }
 
     public long newId() {
@@ -180,6 +184,26 @@ public final class Draft {
 
     void put(VertexEntry vertex) {
         vertices.put(vertex.id(), vertex);
+    }
+
+    void put(WebhookEntry webhook) {
+        WebhookEntry before = webhooks.put(webhook.name(), webhook);
+        if (before == null || !before.definition().equals(webhook.definition())) {
+            catalogChanged();
+        }
+    }
+
+    void removeWebhook(String name) {
+        webhooks.remove(name);
+        catalogChanged();
+    }
+
+    List<WebhookEntry> webhooks() {
+        return List.copyOf(webhooks.values());
+    }
+
+    Optional<WebhookEntry> webhook(String name) {
+        return Optional.ofNullable(webhooks.get(name));
     }
 
     public void put(KeptEntry entry) {
@@ -309,7 +333,7 @@ public final class Draft {
     }
 
     private ControlState withClocks() {
-        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled());
+        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled(), base.webhooks());
     }
 
     /** The last slide whose boundaries an owner may already rely on. */

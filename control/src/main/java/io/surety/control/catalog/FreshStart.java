@@ -62,7 +62,8 @@ public final class FreshStart {
             }
         }
         draft.put(new Backups(List.of(), List.copyOf(gaps)));
-        CatalogEdits.apply(draft, new Manifest(List.of(), saved.map().manifest().tasks()));
+        Manifest declared = saved.manifest();
+        CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
         return draft.state();
     }
 }

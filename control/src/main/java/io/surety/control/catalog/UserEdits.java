@@ -10,6 +10,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
+import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ public final class UserEdits {
         Applied changes = request.once(draft, () -> {
             requireSameBasis(draft.map(), manifest, request.overtakenBy(draft));
             Applied applied = CatalogEdits.apply(draft, manifest);
-            return new Applied(changed(applied.streams()), changed(applied.tasks()));
+            return new Applied(changed(applied.streams()), changed(applied.tasks()), changed(applied.webhooks()));
         });
         return new Applied(
                 recall(
@@ -31,7 +32,8 @@ public final class UserEdits {
                         changes.streams()),
                 recall(
                         manifest.tasks().stream().map(task -> CatalogEdits.unchanged(draft.map(), task)),
-                        changes.tasks()));
+                        changes.tasks()),
+                recall(manifest.webhooks().stream().map(WebhookEdits::unchanged), changes.webhooks()));
     }
 
     public static void deleteStream(Draft draft, String name, Request request) {
@@ -49,8 +51,23 @@ public final class UserEdits {
                     draft.map().task(name),
                     request.overtakenBy(draft).tasks());
             InnerEdits.requireUnread(draft, Source.task(name));
+            WebhookEdits.requireNone(draft, task);
             CatalogEdits.deleteTask(draft, task, "requested");
             return new Applied(List.of(), deleted(name));
+        });
+    }
+
+    public static void deleteWebhook(Draft draft, String name, Request request) {
+        request.once(draft, () -> {
+            WebhookEdits.delete(
+                    draft,
+                    meant(
+                            "webhook",
+                            name,
+                            draft.webhook(name),
+                            request.overtakenBy(draft).webhooks()),
+                    "requested");
+            return new Applied(List.of(), List.of(), deleted(name));
         });
     }
 
@@ -97,7 +114,7 @@ public final class UserEdits {
 
     /**
      * A manifest was planned and checked against the streams that it declares or reads, in any case of their names, and
-     * against its own tasks. A stream's new terms were also checked against all the other tasks.
+     * against its own tasks and webhooks. A stream's new terms were also checked against all the other tasks.
      */
     private static void requireSameBasis(ClusterMap map, Manifest manifest, Applied since) {
         Manifest whole = manifest.withInner();
@@ -111,16 +128,26 @@ public final class UserEdits {
                         read.stream())
                 .flatMap(names -> names)
                 .toList();
-        List<String> tasks = Stream.concat(manifest.tasks().stream().map(TaskDefinition::name), read.stream())
+        List<String> tasks = Stream.of(
+                        manifest.tasks().stream().map(TaskDefinition::name),
+                        manifest.webhooks().stream().map(WebhookDefinition::task),
+                        read.stream())
+                .flatMap(names -> names)
                 .toList();
         boolean changesStream = CatalogEdits.redefines(map, new Manifest(manifest.streams(), List.of()));
-        Stream.concat(
+        Stream.of(
                         since.streams().stream()
                                 .filter(change -> streams.stream().anyMatch(change.name()::equalsIgnoreCase))
                                 .map(change -> "stream " + change.name() + " was " + change.action()),
                         since.tasks().stream()
                                 .filter(change -> changesStream || tasks.contains(change.name()))
-                                .map(change -> "task " + change.name() + " was " + change.action()))
+                                .map(change -> "task " + change.name() + " was " + change.action()),
+                        since.webhooks().stream()
+                                .filter(change -> manifest.webhooks().stream()
+                                        .map(WebhookDefinition::name)
+                                        .anyMatch(change.name()::equals))
+                                .map(change -> "webhook " + change.name() + " was " + change.action()))
+                .flatMap(changes -> changes)
                 .findFirst()
                 .ifPresent(change -> {
                     throw new SuretyException(ErrorCode.STALE_TICKET, change + " while this manifest was on its way");

@@ -14,6 +14,7 @@ import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.Partitioning;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
+import io.surety.control.catalog.WebhookEdits;
 import io.surety.control.history.History;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.removal.Order;
@@ -203,6 +204,13 @@ public final class ControlReplica {
                                 .once(
                                         order.request(),
                                         draft -> UserEdits.deleteStream(draft, order.name(), order.request()))));
+        office.serve(
+                ControlCalls.DELETE_WEBHOOK,
+                order -> controller()
+                        .once(order.request(), draft -> UserEdits.deleteWebhook(draft, order.name(), order.request())));
+        office.serve(
+                ControlCalls.WEBHOOKS_SENT,
+                sent -> controller().edit(draft -> WebhookEdits.take(draft, sent.node(), sent.reports())));
         office.serve(
                 ControlCalls.SET_CLOCK,
                 order -> controller()

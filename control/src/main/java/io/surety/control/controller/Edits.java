@@ -115,7 +115,8 @@ final class Edits {
                                 base.clocks(),
                                 base.marks(),
                                 base.attendance(),
-                                base.settled())),
+                                base.settled(),
+                                base.webhooks())),
                         edit.version,
                         Async.expected(refusal)));
     }

@@ -1,17 +1,32 @@
 package io.surety.query.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Streams and tasks that have been checked and planned. */
-public record Manifest(List<StreamDefinition> streams, List<TaskDefinition> tasks) {
-    /** With another's streams and tasks added, or put in place of those of the same name. */
+/** Streams, tasks and webhooks that have been checked and planned. */
+public record Manifest(
+        List<StreamDefinition> streams,
+        List<TaskDefinition> tasks,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WebhookDefinition> webhooks) {
+    public Manifest {
+        webhooks = Objects.requireNonNullElse(webhooks, List.of());
+    }
+
+    public Manifest(List<StreamDefinition> streams, List<TaskDefinition> tasks) {
+        this(streams, tasks, List.of());
+    }
+
+    /** With all of another's added, or put in place of those of the same name. */
     public Manifest with(Manifest other) {
         return new Manifest(
-                merge(streams, other.streams, StreamDefinition::name), merge(tasks, other.tasks, TaskDefinition::name));
+                merge(streams, other.streams, StreamDefinition::name),
+                merge(tasks, other.tasks, TaskDefinition::name),
+                merge(webhooks, other.webhooks, WebhookDefinition::name));
     }
 
     /** With the derived streams and inner tasks that its tasks need. */

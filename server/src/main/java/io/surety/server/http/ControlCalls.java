@@ -112,6 +112,13 @@ record ControlCalls(Gateway gateway) {
                         }));
     }
 
+    CompletableFuture<Reply> deleteWebhook(Request request) {
+        return change(
+                request,
+                ticket -> gateway.webhooks().delete(request.name(), ticket),
+                Map.of("deleted", request.name()));
+    }
+
     CompletableFuture<Reply> deleteStream(Request request) {
         return change(
                 request, ticket -> gateway.deleteStream(request.name(), ticket), Map.of("deleted", request.name()));

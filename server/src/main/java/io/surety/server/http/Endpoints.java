@@ -18,6 +18,7 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.request.Routes;
 import io.surety.server.watch.MeteredGateway;
+import io.surety.server.webhook.Receivers;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +46,12 @@ public final class Endpoints {
     private final List<Endpoint> table;
 
     public Endpoints(
-            MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Parsers parsers, Executor compiler) {
+            MeteredGateway gateway,
+            Merger merger,
+            PrometheusRegistry registry,
+            Parsers parsers,
+            Executor compiler,
+            Receivers receivers) {
         this.gateway = gateway;
         ReadingsCall readings = new ReadingsCall(
                 gateway,
@@ -54,7 +60,7 @@ public final class Endpoints {
                 merger,
                 parsers,
                 new LargeBodies(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
-        ManifestCalls manifests = new ManifestCalls(gateway, compiler);
+        ManifestCalls manifests = new ManifestCalls(gateway, compiler, receivers);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
         RecordCall record = new RecordCall(gateway, compiler);
@@ -105,6 +111,7 @@ public final class Endpoints {
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
                 endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                endpoint(DELETE, "/v1/webhooks/NAME", control::deleteWebhook),
                 endpoint(GET, "/v1/refused", refused::list, "after"),
                 endpoint(DELETE, "/v1/refused", refused::delete, "through"),
                 endpoint(POST, "/v1/cluster", control::form),

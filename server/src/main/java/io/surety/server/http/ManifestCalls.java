@@ -11,6 +11,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.server.explain.Explanation;
+import io.surety.server.webhook.Receivers;
 import io.surety.sql.ManifestCompiler;
 import io.surety.sql.manifest.Durations;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Applies and shows the manifest. */
-record ManifestCalls(Gateway gateway, Executor compiler) {
+record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
     CompletableFuture<Reply> show() {
         return gateway.manifest()
                 .thenApplyAsync(
@@ -42,6 +43,9 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
 
     private CompletableFuture<Reply> apply(String text, Manifest current, boolean dryRun, Ticket ticket) {
         Manifest declared = ManifestCompiler.compile(text, current);
+        declared.webhooks().stream()
+                .filter(webhook -> !current.webhooks().contains(webhook))
+                .forEach(receivers::require);
         return gateway.apply(declared, dryRun, ticket)
                 .thenCompose(applied -> dryRun
                         ? gateway.status()

@@ -20,6 +20,7 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.api.Webhooks;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
@@ -172,6 +173,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return node.updateStreams();
+    }
+
+    @Override
+    public Webhooks webhooks() {
+        return node.webhooks();
     }
 
     @Override

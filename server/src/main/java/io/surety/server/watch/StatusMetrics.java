@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.surety.api.Achieved;
 import io.surety.api.ClusterStatus;
+import io.surety.api.Webhooks;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -29,6 +30,7 @@ public final class StatusMetrics {
         status.streams()
                 .forEach(stream -> metrics.addStream(stream, status.node().id()));
         status.tasks().forEach(metrics::addTask);
+        status.webhooks().forEach(metrics::addWebhook);
         return metrics.registry.scrape();
     }
 
@@ -84,6 +86,15 @@ public final class StatusMetrics {
             set(task, "ceiling_seconds", "When a result is due, after its window_end", recent.ceilingMs() / 1e3);
             set(task, "delay_seconds", "The longest from window_end to a recent decision", recent.maxDelayMs() / 1e3);
         }
+    }
+
+    private void addWebhook(Webhooks.Status webhook) {
+        gauge("webhook_state", "1 for the state that a webhook is in", "webhook", "state")
+                .labelValues(webhook.name(), webhook.state())
+                .set(1);
+        gauge("webhook_lag_seconds", "Seconds of results that are not known to be sent", "webhook")
+                .labelValues(webhook.name())
+                .set((double) webhook.lagSeconds());
     }
 
     private void set(ClusterStatus.TaskStatus task, String name, String help, double value) {

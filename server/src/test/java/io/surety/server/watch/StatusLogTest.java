@@ -32,6 +32,7 @@ class StatusLogTest {
                 List.of(),
                 tasks,
                 List.of(),
+                List.of(),
                 decisions,
                 0);
     }

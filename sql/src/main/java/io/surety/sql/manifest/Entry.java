@@ -77,10 +77,14 @@ public record Entry(String path, String name, JsonNode node) {
 
     /** This entry's own name, as that of a stream or a task. */
     public String checkedName() {
-        if (!NAME.matcher(name).matches()) {
+        if (!isName(name)) {
             throw error("a name is 1 to 64 letters, digits, '_' or '-', and starts with a letter or '_'");
         }
         return name;
+    }
+
+    static boolean isName(String text) {
+        return NAME.matcher(text).matches();
     }
 
     public String text() {

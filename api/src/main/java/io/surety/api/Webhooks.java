@@ -1,0 +1,79 @@
+package io.surety.api;
+
+import io.surety.query.manifest.WebhookDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated side of webhooks: which node sends each, and how far it has got. See journal/webhooks.md. */
+public interface Webhooks {
+    /** The window_ends of results that expired unsent, both inclusive. */
+    record Missed(long first, long last) {}
+
+    /**
+     * How far a webhook has got.
+     *
+     * @param windowEnd of the last result that needs no more sending, or unless {@code passed}, of the first to send
+     * @param missed the last gap that the receiver was told of
+     * @param cause why it is failing, if it is. It holds nothing of the receiver's address, headers or replies.
+     */
+    record Cursor(
+            long windowEnd,
+            boolean passed,
+            @Nullable Missed missed,
+            @Nullable String cause) {
+        public static Cursor before(long windowEnd) {
+            return new Cursor(windowEnd, false, null, null);
+        }
+
+        /** No result before this is owed. */
+        public long owedFrom() {
+            return passed ? windowEnd + 1 : windowEnd;
+        }
+
+        public Cursor failing(@Nullable String newCause) {
+            return new Cursor(windowEnd, passed, missed, newCause);
+        }
+    }
+
+    /** A webhook that a node is to send. */
+    record Duty(long id, WebhookDefinition definition, long taskId, long slideSeconds, Cursor cursor) {
+        public Duty at(Cursor moved) {
+            return new Duty(id, definition, taskId, slideSeconds, moved);
+        }
+
+        /** The results that a cursor owes before a given one, if any. */
+        public @Nullable Missed missedBefore(Cursor reached, long windowEnd) {
+            long results = (windowEnd - reached.owedFrom()) / slideSeconds;
+            return results == 0 ? null : new Missed(windowEnd - results * slideSeconds, windowEnd - slideSeconds);
+        }
+    }
+
+    /** What a node has done with a duty, and whether the next node should try. */
+    record Report(long id, Cursor cursor, boolean handsOn) {}
+
+    /**
+     * A webhook in the status, whose state is running, behind or failing.
+     *
+     * @param through the last result that needs no more sending, as last committed
+     * @param missed the last gap, even if the receiver has yet to be told
+     */
+    record Status(
+            String name,
+            String task,
+            String receiver,
+            String state,
+            @Nullable String cause,
+            String node,
+            @Nullable Long through,
+            long lagSeconds,
+            @Nullable Missed missed) {}
+
+    /** This node's, of tasks that have started. It asks no other, and fails while this one may not serve. */
+    CompletableFuture<List<Duty>> duties();
+
+    /** Commits them as one change. Those of duties that this node no longer has are ignored. */
+    CompletableFuture<Void> report(List<Report> reports);
+
+    CompletableFuture<Void> delete(String name, Ticket ticket);
+}

@@ -1,0 +1,79 @@
+package io.surety.cluster.gateway;
+
+import io.surety.api.Ticket;
+import io.surety.api.Webhooks;
+import io.surety.cluster.services.NodeServices;
+import io.surety.control.ControlCalls;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.WebhookEntry;
+import io.surety.mesh.Async;
+import io.surety.platform.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Shows a node's server the webhooks in the control state. The suppliers are called on the main loop, and refuse unless the node may serve. */
+public record WebhookRequests(Loop loop, Supplier<NodeServices> serving, Supplier<ClientRequests> requests)
+        implements Webhooks {
+    /** Well over the time for which a cursor goes uncommitted. */
+    private static final long BEHIND_SECONDS = 15;
+
+    @Override
+    public CompletableFuture<List<Duty>> duties() {
+        return Async.call(loop, () -> {
+            NodeServices services = serving.get();
+            ControlState state = services.control().state();
+            return CompletableFuture.completedFuture(state.webhooks().stream()
+                    .filter(entry -> entry.sender(state.map(), state.attendance())
+                            .equals(services.links().self()))
+                    .flatMap(entry ->
+                            state.startedTask(entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
+                    .toList());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> report(List<Report> reports) {
+        return Async.call(loop, () -> {
+                    NodeServices services = serving.get();
+                    return services.control()
+                            .edit(
+                                    ControlCalls.WEBHOOKS_SENT,
+                                    new ControlCalls.Sent(services.links().self(), reports));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(String name, Ticket ticket) {
+        return Async.call(loop, () -> requests.get().delete(ControlCalls.DELETE_WEBHOOK, name, ticket))
+                .thenAccept(_ -> {});
+    }
+
+    static Status statusOf(WebhookEntry entry, ControlState state) {
+        Cursor cursor = entry.duty().cursor();
+        ControlState.StartedTask task = state.startedTask(entry.duty().taskId()).orElse(null);
+        long lagSeconds = 0;
+        Missed missed = cursor.missed();
+        if (task != null) {
+            long owed = task.entry()
+                    .resultAfter(entry.dutyFor(task.entry()).cursor().owedFrom() - 1);
+            lagSeconds = Math.max(0, task.results().safe() + 1 - owed);
+            // The committed cursor of one that keeps up may trail a short retain.
+            if (owed < task.oldestResult() && cursor.cause() != null) {
+                missed = new Missed(owed, task.entry().resultThrough(task.oldestResult() - 1));
+            }
+        }
+        String keepingUp = lagSeconds > BEHIND_SECONDS ? "behind" : "running";
+        return new Status(
+                entry.name(),
+                entry.definition().task(),
+                entry.definition().receiver(),
+                cursor.cause() == null ? keepingUp : "failing",
+                cursor.cause(),
+                entry.sender(state.map(), state.attendance()),
+                cursor.passed() ? cursor.windowEnd() : null,
+                lagSeconds,
+                missed);
+    }
+}

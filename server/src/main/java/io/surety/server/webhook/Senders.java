@@ -1,0 +1,114 @@
+package io.surety.server.webhook;
+
+import io.surety.api.Gateway;
+import io.surety.api.Webhooks;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/** Runs a {@link Sender} for each of this node's duties, and commits all their cursors together. */
+public final class Senders implements AutoCloseable {
+    private record Running(Sender sender, Thread thread) {}
+
+    private final Gateway gateway;
+    private final Receivers receivers;
+    private final Pace pace;
+    private final Thread thread = Thread.ofPlatform().daemon().name("webhooks").unstarted(this::run);
+    private final Map<Long, Running> running = new HashMap<>();
+    private long committedNs = System.nanoTime();
+
+    public Senders(Gateway gateway, Receivers receivers) {
+        this(gateway, receivers, Pace.USUAL);
+    }
+
+    Senders(Gateway gateway, Receivers receivers, Pace pace) {
+        this.gateway = gateway;
+        this.receivers = receivers;
+        this.pace = pace;
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                Thread.sleep(pace.look());
+                List<Webhooks.Duty> duties = duties();
+                keepTo(duties);
+                if (System.nanoTime() - committedNs >= pace.commit().toNanos()) {
+                    commit(duties);
+                }
+            }
+        } catch (InterruptedException _) {
+            keepTo(List.of());
+        }
+    }
+
+    /** A node that is cut off has none, since another will be given them. */
+    private List<Webhooks.Duty> duties() throws InterruptedException {
+        try {
+            return gateway.webhooks().duties().get();
+        } catch (ExecutionException _) {
+            return List.of();
+        }
+    }
+
+    private void keepTo(List<Webhooks.Duty> duties) {
+        for (long id : List.copyOf(running.keySet())) {
+            if (duties.stream().noneMatch(duty -> duty.id() == id)) {
+                stop(id);
+            }
+        }
+        duties.forEach(this::runningOf);
+    }
+
+    private Running runningOf(Webhooks.Duty duty) {
+        return running.computeIfAbsent(duty.id(), _ -> {
+            Sender sender = new Sender(gateway, receivers, pace, duty);
+            return new Running(
+                    sender,
+                    Thread.ofPlatform()
+                            .daemon()
+                            .name("webhook-" + duty.definition().name())
+                            .start(sender));
+        });
+    }
+
+    private void stop(long id) {
+        Running ended = running.remove(id);
+        if (ended != null) {
+            ended.thread().interrupt();
+        }
+    }
+
+    private void commit(List<Webhooks.Duty> duties) throws InterruptedException {
+        List<Webhooks.Report> reports = new ArrayList<>();
+        for (Webhooks.Duty duty : duties) {
+            Running one = runningOf(duty);
+            boolean gaveUp = !one.thread().isAlive();
+            Webhooks.Cursor cursor = one.sender().cursor();
+            if (gaveUp || !cursor.equals(duty.cursor())) {
+                reports.add(new Webhooks.Report(duty.id(), cursor, gaveUp));
+            }
+        }
+        if (reports.isEmpty()) {
+            return;
+        }
+        committedNs = System.nanoTime();
+        try {
+            gateway.webhooks().report(reports).get();
+            reports.stream().filter(Webhooks.Report::handsOn).forEach(report -> stop(report.id()));
+        } catch (ExecutionException _) {
+            // The next commit has all that this one had.
+        }
+    }
+}

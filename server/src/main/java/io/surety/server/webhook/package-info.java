@@ -1,0 +1,2 @@
+/** Sends tasks' changes to the receivers of webhooks. */
+package io.surety.server.webhook;

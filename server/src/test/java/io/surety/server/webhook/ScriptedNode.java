@@ -1,0 +1,104 @@
+package io.surety.server.webhook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
+import io.surety.api.Ticket;
+import io.surety.api.Webhooks;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.WebhookDefinition;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+
+/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, W is incomplete, and F fails. */
+final class ScriptedNode implements Webhooks {
+    private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
+    private final String script;
+    private final int oldest;
+    private volatile Duty duty;
+
+    ScriptedNode(String script, int oldest, Cursor cursor) {
+        this.script = script;
+        this.oldest = oldest;
+        this.duty = new Duty(2, new WebhookDefinition("hook", "t", "pager"), 1, 1, cursor);
+    }
+
+    Gateway gateway() {
+        return (Gateway) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Gateway.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "webhooks" -> this;
+                    case "clusterId" -> 7L;
+                    case "subscribe" ->
+                        subscribe(((ResultQuery) arguments[1]).from().intValue());
+                    default -> throw new UnsupportedOperationException();
+                });
+    }
+
+    Cursor awaitReport(Predicate<Report> wanted) throws InterruptedException {
+        Report report = reports.take();
+        while (!wanted.test(report)) {
+            report = reports.take();
+        }
+        return report.cursor();
+    }
+
+    Cursor awaitEnd() throws InterruptedException {
+        return awaitReport(report -> report.cursor().owedFrom() == script.length());
+    }
+
+    @Override
+    public CompletableFuture<List<Duty>> duties() {
+        return completedFuture(List.of(duty));
+    }
+
+    @Override
+    public CompletableFuture<Void> report(List<Report> given) {
+        duty = duty.at(given.getFirst().cursor());
+        reports.addAll(given);
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(String name, Ticket ticket) {
+        throw new UnsupportedOperationException();
+    }
+
+    private CompletableFuture<Subscription> subscribe(int from) {
+        return from < oldest
+                ? failedFuture(new ResultsGoneException(oldest))
+                : completedFuture(new Subscription() {
+                    private int next = from;
+
+                    @Override
+                    public CompletableFuture<byte[]> next() {
+                        return next < script.length() ? result(next++) : new CompletableFuture<>();
+                    }
+
+                    @Override
+                    public void close() {}
+                });
+    }
+
+    private CompletableFuture<byte[]> result(int windowEnd) {
+        char kind = script.charAt(windowEnd);
+        return kind == 'F'
+                ? failedFuture(
+                        new SuretyException(ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd))
+                : completedFuture("""
+                        {"window_end":%d,"quality":{"complete":%b},"globals":{"rows":1},"rows":%s,"removed":[]}
+                        """.formatted(windowEnd, kind != 'W', kind == 'C' ? "[[1]]" : "[]")
+                        .getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,230 @@
+package io.surety.server.webhook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.surety.api.Webhooks.Cursor;
+import io.surety.api.Webhooks.Missed;
+import io.surety.api.Webhooks.Report;
+import io.surety.query.Json;
+import io.surety.server.access.ClusterSecrets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Timeout(300)
+class SendersTest {
+    private static final Duration BRIEF = Duration.ofMillis(2);
+    private static final Duration ENDLESS = Duration.ofMinutes(5);
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private final List<JsonNode> received = new CopyOnWriteArrayList<>();
+    private final Queue<Integer> statuses = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private Receivers receivers;
+    private Senders senders;
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = HttpServer.create(ANY_PORT, 0, "/", this::receive);
+        server.start();
+        receivers = new Receivers(dir.resolve(Receivers.FILE_NAME));
+        declare("{url: 'http://HERE/hook', headers: {Authorization: s3cret}}");
+    }
+
+    @AfterEach
+    void stop() {
+        if (senders != null) {
+            senders.close();
+        }
+        server.stop(0);
+    }
+
+    @Test
+    void changesOfRowsOrOfStandingAreSentInOrder() throws InterruptedException {
+        run("QCQWWQQFFQQC", 0, Cursor.before(0)).awaitEnd();
+        assertThat(deliveries()).containsExactly("0 whole", "1", "3", "5", "7 query_failed", "9 whole", "11");
+        assertThat(received)
+                .allMatch(body -> body.get("id").equals(body.get("header"))
+                        && body.path("token").asString().equals("s3cret"));
+    }
+
+    @Test
+    void aDeliveryIsRepeatedUntilItIsTakenAndAnotherNodeRepeatsItAlike() throws InterruptedException {
+        statuses.addAll(List.of(200, 500, 307, 404));
+        assertThat(run("CCQC", 0, Cursor.before(0)).awaitEnd().cause()).isNull();
+        senders.close();
+        run("CCQC", 0, after(0)).awaitEnd();
+        assertThat(deliveries()).containsExactly("0 whole", "1", "1", "1", "1", "3", "1", "3");
+        assertThat(received.stream().distinct())
+                .hasSize(3)
+                .allMatch(body -> body.path("path").asString().equals("/hook"));
+    }
+
+    @Test
+    void aNodeThatKeepsFailingHandsOnWithoutMovingTheCursor() throws InterruptedException {
+        statuses.addAll(Collections.nCopies(Sender.MOST_FAILURES, 503));
+        ScriptedNode node = run("CC", 0, after(0));
+        assertThat(node.awaitReport(Report::handsOn)).isEqualTo(after(0).failing("the receiver answered 503"));
+        assertThat(node.awaitEnd()).isEqualTo(after(1));
+    }
+
+    @Test
+    void aFailureToReadEndsThoughNoResultComes() throws InterruptedException {
+        ScriptedNode node = run("", 0, Cursor.before(0).failing(Sender.UNREADABLE + "the node was cut off"));
+        assertThat(node.awaitReport(_ -> true)).isEqualTo(Cursor.before(0));
+    }
+
+    @Test
+    void resultsThatExpiredAreNamedToTheReceiverAndInTheCursor() throws InterruptedException {
+        assertThat(run("CCCCCQC", 5, after(1)).awaitEnd().missed()).isEqualTo(new Missed(2, 4));
+        assertThat(deliveries()).containsExactly("5 whole {\"first\":2,\"last\":4}", "6");
+    }
+
+    @Test
+    void nothingIsMissedIfOnlyTheCursorsOwnResultExpired() throws InterruptedException {
+        assertThat(run("CCQC", 2, after(1)).awaitEnd().missed()).isNull();
+        assertThat(deliveries()).containsExactly("2 whole", "3");
+    }
+
+    @Test
+    void aReplyThatNeverEndsTimesOut() {
+        server.createContext("/hook", exchange -> exchange.sendResponseHeaders(200, 0));
+        assertThatThrownBy(() -> post(Duration.ofMillis(200))).hasMessageContaining("did not answer in");
+    }
+
+    @Test
+    void aCertificateMustBeTrustedAndNameItsHost() throws Exception {
+        ClusterSecrets secrets = new ClusterSecrets(dir.resolve("secrets"));
+        String trusting = "{url: 'https://HERE/s3cret', ca: secrets/ca.pem}";
+        serveTls(secrets.provide("receiver.invalid"));
+        declare(trusting);
+        assertThatThrownBy(() -> post(ENDLESS)).hasMessageStartingWith("TLS");
+        serveTls(secrets.provide("127.0.0.1"));
+        declare("{url: 'https://HERE/s3cret'}");
+        assertThatThrownBy(() -> post(ENDLESS)).hasMessageStartingWith("TLS");
+        declare(trusting);
+        post(ENDLESS);
+        assertThat(received).hasSize(1);
+    }
+
+    /** Nothing is sent to any of these. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {url: "http://receiver.invalid/s3cret"}             | Use https
+            {url: "https://me:s3cret@HERE/"}                    | Authorization header
+            {url: "ftp://HERE/s3cret"}                          | url must be
+            {url: "https://HERE/s3cret x"}                      | must be escaped
+            {url: "https://HERE/s3cret", header: x}             | its fields are
+            {url: "https://HERE/", headers: {A: "s3cret\\nB"}}  | malformed
+            {url: "https://HERE/", headers: [s3cret]}           | names to text
+            {url: "https://HERE/", ca: s3cret}                  | PEM
+            {url: "https://HERE/s3cret                          | not valid YAML
+            """)
+    void aBadReceiverIsRefusedWithoutBeingQuoted(String entry, String reason) throws IOException {
+        declare(entry);
+        assertThatThrownBy(() -> receivers.find("pager"))
+                .hasMessageContaining(reason)
+                .hasMessageNotContaining("s3cret")
+                .hasNoCause();
+    }
+
+    @Test
+    void onlyAPrivateFileNamesReceivers() throws IOException {
+        assertThatThrownBy(() -> Receivers.NONE.find("pager")).hasMessageContaining("--receivers");
+        assertThatThrownBy(() -> receivers.find("other")).hasMessageContaining("has no receiver other");
+        Files.setPosixFilePermissions(receivers.file(), PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> receivers.find("pager")).hasMessageContaining("chmod 600");
+    }
+
+    private ScriptedNode run(String script, int oldest, Cursor cursor) {
+        ScriptedNode node = new ScriptedNode(script, oldest, cursor);
+        senders = new Senders(node.gateway(), receivers, new Pace(BRIEF, BRIEF, ENDLESS, BRIEF));
+        senders.start();
+        return node;
+    }
+
+    private void post(Duration timeout) throws Undelivered, InterruptedException {
+        try (Poster poster = new Poster(receivers.find("pager"))) {
+            poster.post("id", HttpRequest.BodyPublishers.ofString("{}"), timeout);
+        }
+    }
+
+    private void declare(String entry) throws IOException {
+        String text = "pager: "
+                + entry.replace("HERE", "127.0.0.1:" + server.getAddress().getPort());
+        Files.move(
+                Files.writeString(Files.createTempFile(dir, "private", ""), text),
+                receivers.file(),
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private void serveTls(Path secrets) throws IOException {
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forServer(
+                        secrets.resolve("node.pem").toFile(),
+                        secrets.resolve("node.key").toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        HttpsServer secure = HttpsServer.create(ANY_PORT, 0, "/", this::receive);
+        secure.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
+        server.stop(0);
+        server = secure;
+        server.start();
+    }
+
+    private void receive(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            received.add(((ObjectNode) Json.MAPPER.readTree(exchange.getRequestBody()))
+                    .put("path", exchange.getRequestURI().getPath())
+                    .put("header", exchange.getRequestHeaders().getFirst("Webhook-Id"))
+                    .put("token", exchange.getRequestHeaders().getFirst("Authorization")));
+            exchange.getResponseHeaders().add("Location", "/moved");
+            exchange.sendResponseHeaders(Objects.requireNonNullElse(statuses.poll(), 204), -1);
+        }
+    }
+
+    private List<String> deliveries() {
+        return received.stream()
+                .map(body -> (body.get("window_end")
+                                + (body.get("whole").asBoolean() ? " whole " : " ")
+                                + body.path("error").asString("")
+                                + body.path("missed"))
+                        .strip())
+                .toList();
+    }
+
+    private static Cursor after(long windowEnd) {
+        return new Cursor(windowEnd, true, null, null);
+    }
+}

@@ -1,0 +1,132 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.api.Gateway;
+import io.surety.api.Ticket;
+import io.surety.api.Webhooks;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Webhooks in the catalog. The test stands in for the nodes' senders. */
+class WebhookCursorTest {
+    private static final String HOOK = "webhooks: {h: {task: t, receiver: pager}}";
+
+    private final Homes homes = new Homes(1, 3);
+
+    @BeforeEach
+    void addTask() {
+        homes.apply("", Homes.task("t", "SELECT home, COUNT(*) AS n FROM HOP GROUP BY window_end, home", ""));
+        homes.run(10);
+    }
+
+    @Test
+    void applyingAgainKeepsTheCursorAndAChangeBeginsAfresh() {
+        assertThat(apply(HOOK, true)).isEqualTo("created");
+        assertThat(duties(2)).isEmpty();
+        assertThat(apply(HOOK, false)).isEqualTo("created");
+        Webhooks.Duty duty = duties(2).getFirst();
+        homes.run(10);
+        assertThat(apply(ManifestCompiler.render(at(0, Gateway::manifest)), false))
+                .isEqualTo("unchanged");
+        assertThat(duties(2)).containsExactly(duty);
+
+        assertThat(apply(HOOK.replace("pager", "other"), false)).isEqualTo("updated");
+        assertThat(duties(2))
+                .singleElement()
+                .matches(next -> next.id() != duty.id()
+                        && next.cursor().owedFrom() > duty.cursor().owedFrom());
+    }
+
+    @Test
+    void aManifestTakesNoAddressAndRepeatsNone() {
+        for (String entry :
+                List.of("'http://s3cret'", "{task: t, url: 'http://s3cret'}", "{task: t, receiver: 'http://s3cret'}")) {
+            assertThatThrownBy(() -> apply("webhooks: {h: " + entry + "}", false))
+                    .hasMessageContaining("receivers.yaml")
+                    .hasMessageNotContaining("s3cret");
+        }
+        assertThatThrownBy(() -> apply(HOOK.replace("task: t", "task: u"), false))
+                .hasMessageContaining("no such task");
+    }
+
+    @Test
+    void aTaskOutlastsItsWebhooksAndALateDeletionSparesANewOne() {
+        apply(HOOK, false);
+        assertThatThrownBy(() -> at(0, node -> node.deleteTask("t"))).hasMessageContaining("has webhooks: h");
+        Ticket first = at(0, Gateway::ticket);
+        Ticket late = at(0, Gateway::ticket);
+        delete(first);
+        apply(HOOK, false);
+        delete(first);
+        assertThatThrownBy(() -> delete(late)).hasMessageContaining("created after");
+        delete(at(0, Gateway::ticket));
+        assertThat(duties(2)).isEmpty();
+        at(0, node -> node.deleteTask("t"));
+    }
+
+    @Test
+    void anotherNodeGoesOnFromTheCursorAndOnlyTheSenderMovesIt() {
+        apply(HOOK, false);
+        Webhooks.Duty duty = duties(2).getFirst();
+        Webhooks.Cursor sent = new Webhooks.Cursor(duty.cursor().windowEnd(), true, null, null);
+        report(0, duty, sent, true);
+        assertThat(duties(2)).containsExactly(duty);
+        report(2, duty, sent, false);
+        report(2, duty, duty.cursor(), false);
+
+        homes.cluster.machine(2).kill();
+        homes.run(15);
+        assertThat(duties(0)).isEmpty();
+        assertThat(duties(1)).containsExactly(duty.at(sent));
+        assertThat(status().state()).isEqualTo("behind");
+        report(1, duty, sent, true);
+        homes.run(1);
+        assertThat(duties(0)).containsExactly(duty.at(sent));
+    }
+
+    @Test
+    void oneThatFailsHoldsNoResultsAndShowsWhatItHasMissed() {
+        apply(HOOK, false);
+        apply(
+                ManifestCompiler.render(at(0, Gateway::manifest)).replace("\"retain\" : \"1h\"", "\"retain\" : \"5s\""),
+                false);
+        Webhooks.Duty duty = duties(2).getFirst();
+        report(2, duty, duty.cursor().failing("the receiver answered 503"), false);
+        homes.run(90);
+        assertThat(status().state()).isEqualTo("failing");
+        assertThat(status().missed().first()).isEqualTo(duty.cursor().windowEnd());
+        assertThat(homes.status("t").state()).isEqualTo("running");
+    }
+
+    private String apply(String text, boolean dryRun) {
+        Manifest manifest = ManifestCompiler.compile(text, at(0, Gateway::manifest));
+        return at(0, node -> node.apply(manifest, dryRun)).webhooks().getFirst().action();
+    }
+
+    private void delete(Ticket ticket) {
+        at(0, node -> node.webhooks().delete("h", ticket));
+    }
+
+    private void report(int sender, Webhooks.Duty duty, Webhooks.Cursor cursor, boolean handsOn) {
+        at(sender, node -> node.webhooks().report(List.of(new Webhooks.Report(duty.id(), cursor, handsOn))));
+    }
+
+    private List<Webhooks.Duty> duties(int sender) {
+        return at(sender, node -> node.webhooks().duties());
+    }
+
+    private Webhooks.Status status() {
+        return homes.cluster.status(0).webhooks().getFirst();
+    }
+
+    private <T> T at(int node, Function<Gateway, CompletableFuture<T>> call) {
+        return homes.simulation.await(call.apply(homes.cluster.gateway(node)));
+    }
+}
