@@ -146,6 +146,52 @@ class SilentHomesTest {
                 .hasSize(6);
     }
 
+    /** A parent's rows must reach its fence, though that lies between two results. */
+    @ParameterizedTest
+    @CsvSource({"2, 4, 1", "5, 3, 0", "5, 4, 1"})
+    void nodesServeAgainAfterASplitInAHold(int slideSeconds, int secondsBeforeSilence, int secondsBeforeSplit) {
+        fleet.slideSeconds = slideSeconds;
+        fleet.start();
+        fleet.run(secondsBeforeSplit);
+        fleet.apply(6, "");
+        fleet.run(secondsBeforeSilence);
+        silence(0, 12);
+        fleet.run(20);
+        recover();
+        for (int node = 0; node < 3; node++) {
+            fleet.cluster.machine(node).powerLoss();
+        }
+        for (int node = 0; node < 3; node++) {
+            fleet.cluster.restart(node);
+        }
+        fleet.run(20);
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(fleet.cluster.status(node).reasons()).isEmpty();
+        }
+        assertRecovered();
+    }
+
+    /** The children's children may not take over while the first parents hold seconds. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void partitionsSplitTwice(int secondsBeforeSilence) {
+        fleet.start();
+        fleet.apply(6, "");
+        fleet.run(2);
+        fleet.apply(12, "");
+        fleet.run(secondsBeforeSilence);
+        long first = silence(0, 12);
+        fleet.run(30);
+        long last = recover();
+        fleet.run(15);
+
+        assertWithholdsOnTime(first, last, homes(0, 12));
+        assertThat(fleet.cluster.status(0).streams().getFirst().partitions())
+                .filteredOn(partition -> partition.afterSlide() != null)
+                .hasSize(6 + 12);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void labelsAreTrueThroughKillsAndSplits(long seed) {

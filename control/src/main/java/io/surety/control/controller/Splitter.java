@@ -154,7 +154,11 @@ final class Splitter {
 
     private void fenceIfReady(Draft draft, Survey survey, StreamEntry stream, PartitionEntry parent) {
         List<PartitionEntry> children = stream.childrenOf(parent.number());
+        // While its own parent holds seconds it has closed none, so children that are level with it prove nothing.
+        boolean hasTakenOver = parent.parent() == null
+                || survey.safeThrough(FeedId.blocks(stream.id(), parent.number())) >= parent.after();
         if (children.isEmpty()
+                || (stream.definition().wallClock() && !hasTakenOver)
                 || !children.stream().allMatch(child -> hasCaughtUp(draft.map(), survey, stream, child))) {
             return;
         }

@@ -107,9 +107,13 @@ public final class KeyedRows implements Operator {
     private boolean advanceEarly(EarlyRows rows, Inputs in, Output out) {
         long next = plan.resultAfter(position);
         Delivery globals = in.ahead(GLOBALS, position);
-        if (globals != null && globals.through() < next) {
-            emit(globals.through(), List.of(), out);
-            return true;
+        if (globals != null) {
+            // A partition whose fence lies before the next result must get there without it.
+            long quiet = globals.through() < next ? globals.through() : Math.min(next - 1, in.closedThrough());
+            if (quiet > position) {
+                emit(quiet, List.of(), out);
+                return true;
+            }
         }
         boolean more = rows.advance(next, decided(globals, next), in.closedThrough(), items -> emit(next, items, out));
         early = rows.isOver() && position == next ? null : rows;
