@@ -52,6 +52,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 - [Planning queries](query-planning.md)
 - [Refusing SQL by default, and Calcite without its libraries](refuse-by-default.md)
+- [Energy: aggregates that follow the order of readings](energy-aggregates.md)
 - [Exact aggregates, and one class for each](exact-aggregates.md)
 - [Proving a rank error without grants](proven-bounds.md)
 - [Every edge is a pulled feed](pulled-feeds.md)

@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>
+      <artifactId>surety-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
       <artifactId>surety-sql</artifactId>
       <scope>test</scope>
     </dependency>

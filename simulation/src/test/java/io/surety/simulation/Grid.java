@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
+import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -39,7 +40,7 @@ final class Grid {
 
     final Simulation simulation;
     final Map<String, List<Map<String, Object>>> streams =
-            Map.of("readings", new ArrayList<>(), "meters", new ArrayList<>());
+            new HashMap<>(Map.of("readings", new ArrayList<>(), "meters", new ArrayList<>()));
     final Map<String, TableModel> tables = Map.of("homes", new TableModel("home"), "feeders", new TableModel("feeder"));
 
     SimulatedCluster cluster;
@@ -125,6 +126,25 @@ final class Grid {
         simulation.requireNoHalt();
     }
 
+    /** Pauses a node, kills it, cuts its power or also wipes its disk, by a kind from 0 to 3, and brings it back. */
+    void upset(int node, int kind, int seconds) {
+        SimulatedMachine machine = cluster.machine(node);
+        switch (kind) {
+            case 0 -> machine.pause(seconds * 1_000L);
+            case 1 -> machine.kill();
+            default -> machine.powerLoss();
+        }
+        if (kind == 3) {
+            machine.disk().wipe();
+        }
+        run(seconds);
+        if (!machine.isUp()) {
+            cluster.restart(node);
+        }
+        run(4);
+        cluster.awaitServing();
+    }
+
     /** Backs the cluster up, and after a while replaces it by three nodes that are restored from that. */
     void restore(int afterSeconds) {
         BackupMachine operator = new BackupMachine(simulation);
@@ -179,7 +199,7 @@ final class Grid {
     }
 
     /** Tries one node after another until each row has a verdict. */
-    private void send(String name, List<Map<String, Object>> rows) {
+    void send(String name, List<Map<String, Object>> rows) {
         if (rows.isEmpty()) {
             return;
         }

@@ -3,7 +3,6 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ResultQuery;
-import io.surety.platform.sim.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +41,7 @@ class RandomGraphsTest {
                 addTasks(2);
             }
             grid.run(3);
-            upset(random.nextInt(grid.cluster.size()), random.nextInt(4), random.nextInt(8));
+            grid.upset(random.nextInt(grid.cluster.size()), random.nextInt(4), random.nextInt(8));
         }
         grid.run(20);
         check(grid.simulation.nowMs() / 1000 - 8);
@@ -86,24 +85,6 @@ class RandomGraphsTest {
             grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(name, nowMs));
             grid.run(2);
         }
-    }
-
-    private void upset(int node, int kind, int seconds) {
-        SimulatedMachine machine = grid.cluster.machine(node);
-        switch (kind) {
-            case 0 -> machine.pause(seconds * 1_000L);
-            case 1 -> machine.kill();
-            default -> machine.powerLoss();
-        }
-        if (kind == 3) {
-            machine.disk().wipe();
-        }
-        grid.run(seconds);
-        if (!machine.isUp()) {
-            grid.cluster.restart(node);
-        }
-        grid.run(4);
-        grid.cluster.awaitServing();
     }
 
     private void check(long through) {

@@ -96,6 +96,12 @@ final class PlanPrinter {
     }
 
     private String aggregate(WindowAggregate aggregate) {
+        WindowAggregate.Series series = aggregate.series();
+        if (series != null) {
+            String second =
+                    aggregate.kind().looksBack() ? Durations.format(series.gapMs()) : column(schema.timeColumn());
+            return aggregate.kind() + "(" + measure(aggregate.measure()) + ", " + second + ")";
+        }
         WindowAggregate.Bound bound = aggregate.bound();
         if (bound == null) {
             return part(aggregate.part())

@@ -71,6 +71,20 @@ class GraphPlanningTest {
             SELECT home FROM outliers_1h AS o JOIN homes $AT window_end AS h ON o.home = h.home | {ceiling: 9s} | or join USING it
             SELECT COUNT(*) FROM TUMBLE(TABLE fleet_24h, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_end | {ceiling: 9s} | or a task's window_time
             SELECT home FROM outlier_1h | {ceiling: 9s} | tasks are: feeders, homes, readings, outliers_1h
+            SELECT INTEGRAL(load, INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home | {ceiling: 9s} | column 8: INTEGRAL follows the readings of one whole key, so it needs exactly GROUP BY window_end, home, plug.
+            SELECT ARG_MAX(load, ts) FROM $R GROUP BY window_end | {ceiling: 9s} | put that in a subquery
+            SELECT ARG_MIN(load, ts) FROM $R AS r JOIN homes $AT r.ts USING (home) GROUP BY window_end, home, plug, feeder | {ceiling: 9s} | aggregate or join its rows
+            SELECT ARG_MAX(plug, load) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | column 22: the second argument of ARG_MAX must be the time column
+            SELECT ARG_MAX(load > 1, ts) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | takes a number or a timestamp
+            SELECT INCREASE(load) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | write INCREASE(x, INTERVAL
+            SELECT INCREASE(load, 60) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | a constant such as INTERVAL
+            SELECT INCREASE(ts, INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | a number is needed
+            SELECT INCREASE(DISTINCT load, INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | DISTINCT is supported only in COUNT
+            SELECT INTEGRAL(load, INTERVAL '0' SECOND) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | from 1 millisecond to 366 days
+            SELECT INTEGRAL(load, INTERVAL '1' MONTH) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | no fixed length
+            SELECT INTEGRAL(CAST(load AS DECIMAL(18,16)), INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | adds 3 decimal places
+            SELECT ARG_MAX(share, window_time) FROM outliers_1h GROUP BY window_end, home | {ceiling: 9s} | not aggregated rows
+            SELECT INTEGRAL(share, INTERVAL '1' MINUTE) FROM TUMBLE(TABLE outliers_1h, DESCRIPTOR(window_time), INTERVAL '5' SECOND) GROUP BY window_end, home | {ceiling: 9s} | CAST the argument to DECIMAL
             SELECT * FROM t | {ceiling: 9s} | in a cycle: t reads t
             SELECT home FROM outliers_24h | {ceiling: 9s} | tasks.t.contract.fallback: needs {inherit: true}
             SELECT home FROM outliers_1h | {ceiling: 5500ms} | shorter than the ceiling of task outliers_1h (6s)

@@ -45,7 +45,8 @@ class ManifestCompilerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"voltline", "outage", "response-times", "plug-medians", "home-reports", "debs-2014"})
+    @ValueSource(
+            strings = {"voltline", "outage", "response-times", "plug-medians", "home-reports", "energy", "debs-2014"})
     void anExampleSurvivesRenderingAndStorage(String example) {
         Manifest streams = new Manifest(VOLTLINE.streams(), List.of());
         Manifest manifest = ManifestCompiler.compile(Examples.text(example + ".yaml"), streams);

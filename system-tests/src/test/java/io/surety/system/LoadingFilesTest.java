@@ -147,6 +147,38 @@ class LoadingFilesTest {
         }
     }
 
+    /** Home 2 has no reading in the second quarter, but its 600 W hold for four minutes of it. */
+    @Test
+    void theEnergyExampleGivesKilowattHoursThroughANodesLoss() throws IOException, InterruptedException {
+        Files.writeString(dir.resolve("a.csv"), """
+                ts,home,plug,load
+                1800000000,1,1,1000
+                1800000007.25,1,1,1000
+                1800000300,1,1,1000
+                1800000600,1,1,1000
+                1800000840,2,1,600
+                1800000870,1,1,2000
+                """);
+        Files.writeString(dir.resolve("b.csv"), "ts,home,plug,load\n1800001050,1,1,0\n1800001700,1,2,360\n");
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply("""
+                    streams:
+                      readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, load: "DECIMAL(9,3)"}, time: ts, key: [home, plug], lateness: 5s, clock: manual}
+                    """ + Files.readString(Path.of("../examples/energy.yaml")), false);
+            run(site, "ingest readings a.csv --replay --keep-open");
+            site.localCluster().orElseThrow().kill(2);
+            run(site, "ingest readings b.csv --replay");
+            assertThat(run(site, "results home_kwh --from 1800000900 --limit 2 --format csv")
+                            .lines()
+                            .skip(1))
+                    .containsExactlyInAnyOrder(
+                            "1800000900,1,0.258333,exact,0,1",
+                            "1800000900,2,0.010000,exact,0,1",
+                            "1800001800,1,0.093333,exact,0,1",
+                            "1800001800,2,0.040000,exact,0,1");
+        }
+    }
+
     /** A row that was resent during an election may be reported as a duplicate, so the results show what counted. */
     private void loadNewStream(Site site) throws IOException, InterruptedException {
         site.api().apply(MANIFEST, false);

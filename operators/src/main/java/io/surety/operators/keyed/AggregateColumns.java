@@ -10,7 +10,11 @@ import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.operators.keyed.aggregate.Counts;
 import io.surety.operators.keyed.aggregate.Extremes;
 import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.aggregate.Increases;
+import io.surety.operators.keyed.aggregate.Integrals;
+import io.surety.operators.keyed.aggregate.Lasts;
 import io.surety.operators.keyed.aggregate.OrderedCounts;
+import io.surety.operators.keyed.aggregate.Steps;
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.keyed.threshold.Motion;
@@ -70,6 +74,8 @@ final class AggregateColumns {
     private final ValueIndexes indexes;
     private final List<Column> columns = new ArrayList<>();
     private final List<Comparison> comparisons = new ArrayList<>();
+    private final List<Steps> steps = new ArrayList<>();
+    private final List<Integrals> integrals = new ArrayList<>();
     private final List<Aggregator> finished = new ArrayList<>();
     private final Map<WindowAggregate, Aggregator> ofParts = new HashMap<>();
     private final Map<Measure, OrderedCounts> orderedCounts = new HashMap<>();
@@ -96,7 +102,22 @@ final class AggregateColumns {
     }
 
     boolean hasRow(int group) {
-        return !presence.isEmpty(group);
+        boolean has = !presence.isEmpty(group);
+        // A value may hold from before the window, and windows would not add up without it.
+        for (int i = 0; !has && i < integrals.size(); i++) {
+            has = !integrals.get(i).isEmpty(group);
+        }
+        return has;
+    }
+
+    /** Whether a group's earlier readings may bear on this result or a later one. */
+    boolean remembers(int group, long windowEnd) {
+        for (Steps each : steps) {
+            if (each.reaches(group, startMs(windowEnd))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Why it is unknown which groups have rows, if it is. The measure of every reading fails only with the WHERE. */
@@ -136,7 +157,10 @@ final class AggregateColumns {
     }
 
     /** Takes the touched groups, and adds those whose rows may have changed. Their columns can then be read. */
-    void findChanged(GroupSet changed) {
+    void findChanged(long windowEnd, GroupSet changed) {
+        for (Integrals each : integrals) {
+            each.moveEdges(startMs(windowEnd), windowEnd * 1000, window.groupCapacity(), changed);
+        }
         for (Accumulator accumulator : window.accumulators()) {
             accumulator.findChanged(touched, changed);
         }
@@ -163,14 +187,35 @@ final class AggregateColumns {
         comparisons.forEach(comparison -> comparison.thresholds.close());
     }
 
+    private long startMs(long windowEnd) {
+        return (windowEnd - plan.windowSeconds()) * 1000;
+    }
+
     private Column columnOf(WindowAggregate aggregate) {
         Measure measure = aggregate.measure();
         return switch (aggregate.kind()) {
             case MIN, MAX -> {
-                boolean greatest = aggregate.kind() == WindowAggregate.Kind.MAX;
                 Extremes extremes = register(
-                        measure, new Extremes(greatest, window.readingsOf(measure), plan.windowSeconds(), query));
+                        measure,
+                        new Extremes(aggregate.kind(), window.readingsOf(measure), plan.windowSeconds(), query));
                 yield new Column(extremes::isEmpty, extremes::extreme);
+            }
+            case ARG_MIN -> {
+                Extremes firsts = new Extremes(
+                        aggregate.kind(), window.readingsInOrderOf(aggregate), plan.windowSeconds(), query);
+                window.follow(aggregate, firsts);
+                yield new Column(firsts::isEmpty, firsts::extreme);
+            }
+            case ARG_MAX -> {
+                Lasts lasts = new Lasts();
+                window.follow(aggregate, lasts);
+                yield new Column(lasts::isEmpty, lasts::value);
+            }
+            case INCREASE ->
+                stepsOf(aggregate, new Increases(aggregate.gapMs(), aggregate.argumentType(), aggregate.type()));
+            case INTEGRAL -> {
+                integrals.add(new Integrals(aggregate.gapMs(), aggregate.argumentType(), aggregate.type()));
+                yield stepsOf(aggregate, integrals.getLast());
             }
             case QUANTILE -> {
                 OrderedCounts counts = orderedCounts.computeIfAbsent(
@@ -178,12 +223,17 @@ final class AggregateColumns {
                 yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
             }
             case QUANTILE_EXCEEDS -> comparisonOf(aggregate);
-            default -> aggregate.part() == 0 ? resultOf(aggregate) : partOf(aggregate);
+            default -> aggregate.part() == 0 ? resultOf(aggregatorOf(aggregate)) : partOf(aggregate);
         };
     }
 
-    private Column resultOf(WindowAggregate aggregate) {
-        Aggregator aggregator = aggregatorOf(aggregate);
+    private Column stepsOf(WindowAggregate aggregate, Steps accumulator) {
+        window.follow(aggregate, accumulator);
+        steps.add(accumulator);
+        return resultOf(accumulator.totals());
+    }
+
+    private Column resultOf(Aggregator aggregator) {
         finished.add(aggregator);
         return new Column(
                 group -> aggregator.isNull(group) || aggregator.overflows(group),

@@ -17,6 +17,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Measure;
+import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.HashKeyTable;
@@ -52,6 +53,7 @@ final class BlockWindow {
     }
 
     private final WindowAggregation plan;
+    private final long lookBackSeconds;
     private final BlockSource blocks;
     private final long origin;
     private final Grouping grouping;
@@ -60,12 +62,16 @@ final class BlockWindow {
     private final LongConsumer beforeGrowth;
     private final Map<Measure, Takers> takersByMeasure = new LinkedHashMap<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
+    private final Followers followers;
     private final Map<Measure, GroupFailures> failuresByMeasure = new LinkedHashMap<>();
     private final List<GroupFailures> failuresByValueGroup;
     private boolean failuresChanged;
     // The accumulators hold what lies between these. If that is anything, it ends with a block.
     private Bookmark expired;
     private Bookmark entered;
+    /** Those who look back have had the blocks up to here, whether or not they entered. */
+    private Bookmark seen;
+
     private long readingsOfSlide;
     private long readingsOfLastSlide;
     private int groupCapacity;
@@ -88,16 +94,25 @@ final class BlockWindow {
         this.grouping = grouping;
         this.touched = touched;
         measuring = new Measuring(plan, blocks);
+        followers = new Followers(blocks, measuring, grouping.isStable());
         failuresByValueGroup =
                 plan.valueGroups().stream().map(_ -> new GroupFailures()).toList();
         expired = Bookmark.after(origin);
         entered = expired;
+        seen = expired;
+        lookBackSeconds = plan.lookBackSeconds();
     }
 
     void register(Measure measure, Accumulator accumulator) {
         takersOf(measure).accumulators.add(accumulator);
         accumulators.add(accumulator);
         var _ = failuresOf(measure);
+    }
+
+    /** For an aggregate that follows the order of readings. */
+    void follow(WindowAggregate aggregate, Accumulator accumulator) {
+        followers.add(aggregate, accumulator);
+        accumulators.add(accumulator);
     }
 
     private Takers takersOf(Measure measure) {
@@ -135,6 +150,7 @@ final class BlockWindow {
 
     long heapBytes() {
         return grouping.heapBytes()
+                + followers.heapBytes()
                 + allFailures().mapToLong(GroupFailures::heapBytes).sum()
                 + (long) groupCapacity * GroupSet.BYTES_PER_GROUP
                 + accumulators.stream()
@@ -156,9 +172,10 @@ final class BlockWindow {
                 .orElse(null);
     }
 
-    /** The first closed slide with readings that is still to enter the window that ends at {@code end}, or a later one. */
+    /** The first closed slide with readings that is still to enter the window that ends at {@code end} or a later one, or that they look back to. */
     long nextToEnter(long end) {
-        return blocks.nextBlock(Math.max(entered.through(), end - plan.windowSeconds()));
+        return blocks.nextBlock(
+                Math.max(origin, Math.max(entered.through(), end - plan.windowSeconds()) - lookBackSeconds));
     }
 
     /** Works towards the window that ends at {@code end}, and says whether it holds all of it that has closed. */
@@ -175,6 +192,9 @@ final class BlockWindow {
                 continue;
             }
             if (!entered.isPartway()) {
+                if (lookBackSeconds > 0 && !lookBackFrom(start, slice)) {
+                    return false;
+                }
                 expired = expired.atLeast(start);
                 entered = entered.atLeast(start);
             }
@@ -183,8 +203,32 @@ final class BlockWindow {
                 return next > end;
             }
             entered = apply(next, entered, 1, slice);
+            seen = entered;
         }
         return false;
+    }
+
+    /** Works through the blocks just before a window that were never in one, and says whether that is done. */
+    private boolean lookBackFrom(long start, Slice slice) {
+        seen = seen.isPartway() ? seen : seen.atLeast(start - lookBackSeconds);
+        while (seen.through() < start) {
+            long slide = blocks.nextBlock(seen.through());
+            if (slide > start || slice.isOver()) {
+                return slide > start;
+            }
+            seen = readStretch(slide, seen, slice, tile -> {
+                var _ = grouping.groupsOf(tile, List.of(), 1);
+                int[] groups = grouping.groupsOf(tile, List.of(), -1);
+                makeRoom(grouping.groupLimit());
+                // A reading that fails does so only in the windows that hold it.
+                followers.feed(slide, tile, Measuring.orKeys(groups, tile), 0, slice, (_, _) -> {});
+            });
+            if (!seen.isPartway()) {
+                followers.endSlide(slide, 0, slice);
+            }
+            touched.addEverything();
+        }
+        return true;
     }
 
     /** Whether blocks from before the window that ends at {@code end} are still to expire. */
@@ -216,6 +260,7 @@ final class BlockWindow {
         if (start - savedExpired < savedEntered - start) {
             expired = Bookmark.after(savedExpired);
             entered = Bookmark.after(savedEntered);
+            seen = entered;
             makeRoom(accumulators.isEmpty() ? in.getCount(2 * HashKeyTable.MAX_KEYS) : PackedLongs.readCount(in));
             accumulators.forEach(accumulator -> ((Restorable) accumulator).restore(in));
             touched.addEverything();
@@ -224,13 +269,20 @@ final class BlockWindow {
 
     /** Lets an accumulator of a measure read the window again. */
     WindowReadings readingsOf(Measure measure) {
-        return new Rereading(measure);
+        return new Rereading(measure, null);
+    }
+
+    /** The same for one that follows the order of readings. */
+    WindowReadings readingsInOrderOf(WindowAggregate aggregate) {
+        return new Rereading(aggregate.measure(), followers.newOrdering(aggregate));
     }
 
     private final class Rereading implements WindowReadings {
         private final Measure measure;
+        private final @Nullable Ordering ordering;
 
-        Rereading(Measure measure) {
+        Rereading(Measure measure, @Nullable Ordering ordering) {
+            this.ordering = ordering;
             this.measure = measure;
         }
 
@@ -266,10 +318,18 @@ final class BlockWindow {
 
         @Override
         public Bookmark read(long slide, Bookmark from, Slice slice, Consumer<GroupedValues> sink) {
-            return readStretch(slide, from, slice, tile -> {
+            Bookmark next = readStretch(slide, from, slice, tile -> {
                 int[] groups = grouping.groupsOf(tile, measuring.valueGroups(tile, slice), 0);
-                sink.accept(measuring.read(measure, tile, groups, slice));
+                if (ordering == null) {
+                    sink.accept(measuring.read(measure, tile, groups, slice));
+                } else {
+                    ordering.take(tile, Measuring.orKeys(groups, tile), measuring.evaluate(measure, tile, slice), sink);
+                }
             });
+            if (ordering != null && !next.isPartway()) {
+                ordering.endSlide(slice, sink);
+            }
+            return next;
         }
 
         @Override
@@ -322,6 +382,7 @@ final class BlockWindow {
             }
         }
         if (!next.isPartway()) {
+            followers.endSlide(slide, delta, slice);
             readingsOfLastSlide = readingsOfSlide;
             readingsOfSlide = 0;
         }
@@ -362,6 +423,16 @@ final class BlockWindow {
                     accumulator.remove(slide, readings);
                 }
             }
+        }
+        if (!followers.isEmpty()) {
+            int[] ofRows = Measuring.orKeys(groups, tile);
+            followers.feed(
+                    slide,
+                    tile,
+                    ofRows,
+                    delta,
+                    slice,
+                    (measure, values) -> countFailures(values, ofRows, delta, failuresOf(measure)));
         }
         for (int part = 0; part < valueGroups.size(); part++) {
             countFailures(valueGroups.get(part), Measuring.orKeys(groups, tile), delta, failuresByValueGroup.get(part));

@@ -83,12 +83,14 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
     private static long bytesOf(WindowAggregate.Kind kind, long windowSeconds, long slideSeconds) {
         return switch (kind) {
             case COUNT -> 16;
+            case ARG_MAX -> 32;
+            case INCREASE, INTEGRAL -> 72;
             case SUM, AVG -> 32;
             case COUNT_DISTINCT -> 128;
             case QUANTILE ->
                 OrderedCounts.bytesPerGroup(windowSeconds, 1) - OrderedCounts.bytesPerGroup(windowSeconds, 0);
             case QUANTILE_EXCEEDS -> 64;
-            case MIN, MAX -> 64 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
+            case MIN, MAX, ARG_MIN -> 64 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
         };
     }
 

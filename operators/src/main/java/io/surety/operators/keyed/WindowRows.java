@@ -152,7 +152,7 @@ final class WindowRows {
         }
         nextChanged = NOT_PUBLISHING;
         changed.clear();
-        grouping.reclaim();
+        grouping.reclaim(group -> aggregates.remembers(group, scalars.windowEnd()));
         return true;
     }
 
@@ -173,7 +173,7 @@ final class WindowRows {
         hasSlid = false;
         changed.grow(window.groupCapacity());
         rows.grow(window.groupCapacity());
-        aggregates.findChanged(changed);
+        aggregates.findChanged(scalars.windowEnd(), changed);
         someReadingOrBoundFails = window.failure() != null || aggregates.someBoundFails();
         if (filter != null && filter.bind(scalars)) {
             changed.addEverything();

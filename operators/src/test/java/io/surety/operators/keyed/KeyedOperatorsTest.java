@@ -43,6 +43,13 @@ class KeyedOperatorsTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    void aggregatesThatFollowTheOrderOfReadingsMatchTheirDefinition(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        check(Plans.randomInOrder(random), random);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
     void aThresholdMatchesItsDefinition(long seed) {
         check(Plans.of(1, List.of(Plans.byKey(60, Kind.QUANTILE_EXCEEDS, Plans.LOAD))), new SplittableRandom(~seed));
     }

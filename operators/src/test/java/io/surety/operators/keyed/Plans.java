@@ -17,8 +17,10 @@ import io.surety.query.plan.WindowAggregate.Kind;
 import io.surety.query.plan.WindowAggregation;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 
 /** Plans over {@link Sample}s that publish their windows' rows as they are, and compare with one global. */
 final class Plans {
@@ -79,12 +81,43 @@ final class Plans {
     }
 
     static QueryPlan random(SplittableRandom random) {
+        return withWindows(random, seconds -> randomWindow(random, seconds));
+    }
+
+    /** With aggregates that follow the order of readings, beside any others. */
+    static QueryPlan randomInOrder(SplittableRandom random) {
+        return withWindows(random, seconds -> {
+            WindowAggregation others = randomWindow(random, seconds);
+            List<WindowAggregate> aggregates = new ArrayList<>(random.nextBoolean() ? others.aggregates() : List.of());
+            // By one key column, a group has several keys, as it may in a derived stream. Loads break ties.
+            List<Integer> keys = random.nextInt(3) == 0 ? List.of(1) : List.of(0, 1);
+            Expression sequence = keys.size() == 1 || random.nextBoolean() ? LOAD : null;
+            for (int left = random.nextInt(1, 4); left > 0; left--) {
+                Kind kind = pick(random, kinds(true));
+                long gapMs = kind.looksBack() ? pick(random, 1, 700, 1000, 4500, 30_000, 100_000) : 0;
+                aggregates.add(new WindowAggregate(
+                        kind,
+                        new Measure(sequence == null ? pick(random, EXTRA, TIME) : LOAD, randomFilter(random)),
+                        new WindowAggregate.Series(gapMs, sequence),
+                        kind.looksBack() && random.nextBoolean() ? ColumnType.DOUBLE : kind.resultType(BIGINT)));
+            }
+            return new WindowAggregation(seconds, others.where(), keys, List.of(), aggregates);
+        });
+    }
+
+    private static Kind[] kinds(boolean inOrder) {
+        return Arrays.stream(Kind.values())
+                .filter(kind -> kind.followsOrder() == inOrder)
+                .toArray(Kind[]::new);
+    }
+
+    private static QueryPlan withWindows(SplittableRandom random, LongFunction<WindowAggregation> windowOf) {
         long slideSeconds = pick(random, 1, 1, 1, 2, 7);
         List<WindowAggregation> windows = new ArrayList<>();
         for (int left = pick(random, 1, 1, 2); left > 0; left--) {
             long windowSeconds =
                     slideSeconds * pick(random, 1, 2, 5, 10, 40 / (int) slideSeconds) + pick(random, 0, 0, 1);
-            windows.add(randomWindow(random, windowSeconds));
+            windows.add(windowOf.apply(windowSeconds));
         }
         QueryPlan plan = of(slideSeconds, windows);
         return new QueryPlan(
@@ -103,7 +136,7 @@ final class Plans {
         for (int left = random.nextInt(4); left > 0; left--) {
             Kind kind = byValue
                     ? pick(random, Kind.COUNT, Kind.SUM, Kind.MIN)
-                    : random.nextInt(3) == 0 ? Kind.QUANTILE_EXCEEDS : pick(random, Kind.values());
+                    : random.nextInt(3) == 0 ? Kind.QUANTILE_EXCEEDS : pick(random, kinds(false));
             Expression value = kind == Kind.COUNT && random.nextBoolean()
                     ? null
                     : pick(

@@ -2,9 +2,12 @@ package io.surety.operators.keyed;
 
 import io.surety.operators.Globals;
 import io.surety.operators.stage.Row;
+import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
+import io.surety.reference.Reading;
+import io.surety.reference.Series;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -24,8 +27,11 @@ final class Recomputation {
     static List<Row> rows(
             WindowAggregation plan, NavigableMap<Long, List<Sample>> slides, long windowEnd, Globals globals) {
         int keyCount = plan.keyPositions().size() + plan.valueGroups().size();
+        long start = windowEnd - plan.windowSeconds();
+        boolean looksBack = plan.aggregates().stream()
+                .anyMatch(aggregate -> aggregate.kind().looksBack());
         Map<Row, List<Sample>> groups = new TreeMap<>();
-        for (List<Sample> slide : slides.subMap(windowEnd - plan.windowSeconds(), false, windowEnd, true)
+        for (List<Sample> slide : slides.subMap(looksBack ? Long.MIN_VALUE : start, false, windowEnd, true)
                 .values()) {
             for (Sample sample : slide) {
                 if (passes(plan.where(), sample)) {
@@ -35,17 +41,27 @@ final class Recomputation {
             }
         }
         List<Row> rows = new ArrayList<>();
-        groups.forEach((key, samples) -> {
+        groups.forEach((key, history) -> {
+            List<Sample> samples = history.stream()
+                    .filter(sample -> sample.timeMs() >= start * 1000)
+                    .toList();
+            boolean hasRow = !samples.isEmpty();
             Row row = key.prefix(keyCount, keyCount + plan.aggregates().size());
             for (int i = 0; i < plan.aggregates().size(); i++) {
-                Long value = aggregate(plan.aggregates().get(i), samples, globals);
+                WindowAggregate aggregate = plan.aggregates().get(i);
+                Long value = aggregate.kind().followsOrder()
+                        ? inOrder(aggregate, history, start, windowEnd)
+                        : aggregate(aggregate, samples, globals);
+                hasRow |= value != null && aggregate.kind() == WindowAggregate.Kind.INTEGRAL;
                 if (value == null) {
                     row.setNull(keyCount + i);
                 } else {
                     row.set(keyCount + i, value);
                 }
             }
-            rows.add(row);
+            if (hasRow) {
+                rows.add(row);
+            }
         });
         return rows;
     }
@@ -63,6 +79,35 @@ final class Recomputation {
             key.set(column++, evaluate(value, sample));
         }
         return key;
+    }
+
+    private static Long inOrder(WindowAggregate aggregate, List<Sample> history, long start, long end) {
+        Expression sequence = aggregate.series().sequence();
+        // Without a sequence, a block has the readings of one millisecond in the order of their last column.
+        Series series = new Series(
+                history.stream()
+                        .filter(sample -> passes(aggregate.measure().filter(), sample))
+                        .map(sample -> new Reading(
+                                List.of(),
+                                sample.timeMs(),
+                                sequence == null ? sample.extra() : evaluate(sequence, sample),
+                                evaluate(aggregate.measure().value(), sample)))
+                        .toList(),
+                start * 1000,
+                end * 1000);
+        return (switch (aggregate.kind()) {
+                    case ARG_MIN -> series.first();
+                    case ARG_MAX -> series.last();
+                    case INCREASE -> series.increase(aggregate.gapMs()).map(sum -> held(sum, 0, aggregate.type()));
+                    default -> series.integral(aggregate.gapMs()).map(sum -> held(sum, 3, aggregate.type()));
+                })
+                .orElse(null);
+    }
+
+    private static long held(BigInteger unscaled, int scale, ColumnType type) {
+        return type.equals(ColumnType.DOUBLE)
+                ? Double.doubleToLongBits(new BigDecimal(unscaled, scale).doubleValue())
+                : unscaled.longValueExact();
     }
 
     private static Long aggregate(WindowAggregate aggregate, List<Sample> samples, Globals globals) {
@@ -97,6 +142,8 @@ final class Recomputation {
             case MAX -> values.getLast();
             case QUANTILE -> quantile;
             case QUANTILE_EXCEEDS -> bound == null ? null : Long.valueOf(quantile > bound ? 1 : 0);
+            case ARG_MIN, ARG_MAX, INCREASE, INTEGRAL ->
+                throw new IllegalArgumentException("these values have lost their order");
         };
     }
 

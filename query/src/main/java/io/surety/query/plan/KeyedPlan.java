@@ -33,9 +33,10 @@ public record KeyedPlan(
         }
     }
 
+    /** With the slides before it that its aggregates read: no result depends on anything older. */
     public long longestWindowSeconds() {
         return windows.stream()
-                .mapToLong(WindowAggregation::windowSeconds)
+                .mapToLong(window -> window.windowSeconds() + window.lookBackSeconds())
                 .max()
                 .orElseThrow();
     }

@@ -59,7 +59,18 @@ record PlanRewrite(
     }
 
     private WindowAggregate aggregate(WindowAggregate old) {
-        return new WindowAggregate(old.kind(), of(old.measure()), old.quantile(), old.bound(), old.type(), old.part())
+        WindowAggregate.Series series = old.series();
+        return new WindowAggregate(
+                        old.kind(),
+                        of(old.measure()),
+                        old.quantile(),
+                        old.bound(),
+                        old.type(),
+                        old.part(),
+                        series == null
+                                ? null
+                                : new WindowAggregate.Series(
+                                        series.gapMs(), rewritten(series.sequence(), overReadings)))
                 .withBoundRewritten(overRows);
     }
 

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups one partition's readings in a window. A group has a row while it has a reading that passes {@code where}. The
- * row holds the key columns, then the value groups, then the aggregates.
+ * Groups one partition's readings in a window. A group has a row while it has a reading that passes {@code where}, or an
+ * INTEGRAL that is not null. The row holds the key columns, then the value groups, then the aggregates.
  *
  * @param keyPositions the key columns to group by, as ascending positions in the stream's key; any subset of it
  * @param valueGroups exact numbers or texts, perhaps null, that are taken from each reading and grouped by as well. Empty,
@@ -17,4 +17,13 @@ public record WindowAggregation(
         @Nullable Expression where,
         List<Integer> keyPositions,
         List<Expression> valueGroups,
-        List<WindowAggregate> aggregates) {}
+        List<WindowAggregate> aggregates) {
+    /** How many slides before the window its aggregates read. */
+    public long lookBackSeconds() {
+        long gapMs = 0;
+        for (WindowAggregate aggregate : aggregates) {
+            gapMs = Math.max(gapMs, aggregate.gapMs());
+        }
+        return Math.ceilDiv(gapMs, 1000);
+    }
+}

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * An aggregate function with its FILTER and WITHIN GROUP clauses taken apart.
  *
  * @param argument null for COUNT(*)
+ * @param second the time or the interval, for the kinds that follow the order of readings
  */
 record AggregateCall(
         String function,
         Kind kind,
         @Nullable SqlNode argument,
+        @Nullable SqlNode second,
         @Nullable SqlNode filter,
         BigDecimal quantile,
         boolean descending) {
@@ -79,19 +81,26 @@ record AggregateCall(
         if (function.equals("PERCENTILE_DISC")) {
             throw new Refusal("PERCENTILE_DISC needs WITHIN GROUP (ORDER BY value)");
         }
+        if (KINDS.contains(function) && Kind.valueOf(function).followsOrder()) {
+            Kind kind = Kind.valueOf(function);
+            if (call.operandCount() != 2) {
+                throw new Refusal("write " + SeriesBinder.formOf(kind));
+            }
+            return new AggregateCall(function, kind, call.operand(0), call.operand(1), filter, BigDecimal.ZERO, false);
+        }
         if (call.operandCount() != 1) {
             throw new Refusal(function + " takes one argument");
         }
         SqlNode argument =
                 consumed.node(call.operand(0)) instanceof SqlIdentifier name && name.isStar() ? null : call.operand(0);
         if (function.equals("MEDIAN")) {
-            return new AggregateCall(function, Kind.QUANTILE, argument, filter, new BigDecimal("0.5"), false);
+            return new AggregateCall(function, Kind.QUANTILE, argument, null, filter, new BigDecimal("0.5"), false);
         }
         if (distinct && argument == null) {
             throw new Refusal("COUNT(DISTINCT x) needs a value, not *");
         }
         Kind kind = distinct ? Kind.COUNT_DISTINCT : Kind.valueOf(function);
-        return new AggregateCall(function, kind, argument, filter, BigDecimal.ZERO, false);
+        return new AggregateCall(function, kind, argument, null, filter, BigDecimal.ZERO, false);
     }
 
     private static AggregateCall percentile(SqlCall call, @Nullable SqlNode filter) {
@@ -105,7 +114,7 @@ record AggregateCall(
                     "the fraction must be a constant from 0 to 1, with at most " + Quantile.MAX_SCALE + " places");
         }
         boolean descending = call.<SqlLiteral>operand(2).booleanValue();
-        return new AggregateCall("PERCENTILE_DISC", Kind.QUANTILE, call.operand(0), filter, quantile, descending);
+        return new AggregateCall("PERCENTILE_DISC", Kind.QUANTILE, call.operand(0), null, filter, quantile, descending);
     }
 
     private static String name(SqlCall call) {

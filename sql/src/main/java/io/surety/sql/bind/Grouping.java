@@ -110,6 +110,11 @@ final class Grouping {
             return new Result(new Relation(groups, null, input.guard(), keyFields, List.of()), same -> same);
         }
         Expression present = presence();
+        for (WindowAggregate aggregate : aggregates) {
+            if (aggregate.kind() == Kind.INTEGRAL) {
+                present = Terms.logic(Operator.OR, present, Terms.not(Terms.isNull(register(aggregate))));
+            }
+        }
         Source.Groups groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
         int first = globals.size();
         for (int index = 0; index < aggregates.size(); index++) {
@@ -166,6 +171,9 @@ final class Grouping {
         requireFixedForReading(value, place);
         if (value == null || call.kind() == Kind.COUNT) {
             return count(value, filter);
+        }
+        if (call.kind().followsOrder()) {
+            return register(new SeriesBinder(input.source(), keys, inputBinder, consumed).bind(call, value, filter));
         }
         if (call.kind() == Kind.COUNT_DISTINCT) {
             requireExactForReading(value);

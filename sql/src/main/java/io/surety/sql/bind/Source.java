@@ -29,6 +29,11 @@ public sealed interface Source {
     /** A row for each group of another source's rows that pass a filter: the keys, then the aggregates. */
     record Groups(Source input, @Nullable Expression filter, List<Expression> keys, List<WindowAggregate> aggregates)
             implements Source {
+        /** If so, each group is one whole key, and must be at one partition. A global task's rows have a key of no columns. */
+        public boolean followsOrder() {
+            return aggregates.stream().anyMatch(aggregate -> aggregate.kind().followsOrder());
+        }
+
         @Override
         public Frame frame() {
             return input.frame();

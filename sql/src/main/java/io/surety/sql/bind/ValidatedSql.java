@@ -69,7 +69,7 @@ final class ValidatedSql {
                     .filter(name -> SqlStdOperatorTable.instance().getOperatorList().stream()
                             .noneMatch(standard -> standard.getName().equals(name)))
                     .map(name -> SqlBasicAggFunction.create(
-                            name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY))
+                            name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.VARIADIC))
                     .toList()));
 
     private final SqlValidator validator;

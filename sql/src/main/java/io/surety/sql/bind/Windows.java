@@ -14,7 +14,7 @@ import org.apache.calcite.sql.SqlNode;
 
 /** A query's HOP and TUMBLE windows. */
 final class Windows {
-    private static final Duration LONGEST = Duration.ofDays(366);
+    static final Duration LONGEST = Duration.ofDays(366);
 
     private final Relations relations;
     private final Consumed consumed;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * only in keys. The first is the one that keeps the most groupings within partitions.
  */
 final class DerivedKey {
-    /** A row that is not grouped again must stay at one partition while its values change. */
+    /** A row that is not grouped again must stay at one partition while its values change, as must readings that are followed in order. */
     private final List<Integer> mustLead = new ArrayList<>();
 
     private final List<Integer> grouped = new ArrayList<>();
@@ -43,6 +43,12 @@ final class DerivedKey {
 
     private void add(Source source) {
         switch (source) {
+            case Source.Groups groups
+            when groups.followsOrder() ->
+                mustLead.addAll(
+                        groups.keys().isEmpty()
+                                ? List.of(Vertices.spreadColumnOf(groups.frame().origin()))
+                                : indexesOf(groups.keys().stream()));
             case Source.Groups groups
             when groups.input() instanceof Source.Readings ->
                 grouped.addAll(indexesOf(groups.keys().stream().filter(Input.class::isInstance)));

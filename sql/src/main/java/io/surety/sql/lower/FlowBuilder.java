@@ -71,7 +71,8 @@ final class FlowBuilder {
                 .toList();
         int keyCount = (int) keys.stream().filter(key -> keyPosition(key) >= 0).count();
         // Computed keys are value groups, which are always merged.
-        boolean local = keyCount == keys.size() && keys.stream().anyMatch(this::isPartitionKey);
+        boolean local = groups.followsOrder()
+                || (keyCount == keys.size() && keys.stream().anyMatch(this::isPartitionKey));
         List<WindowAggregate> all = new ArrayList<>(groups.aggregates());
         Wanted wanted = local ? new QuantileComparisons(keys.size(), all, onlyAtReader).rewrite(asked) : asked;
         List<Expression> columns = new ArrayList<>();
@@ -101,7 +102,7 @@ final class FlowBuilder {
         parts.partial().forEach(aggregate -> types.add(aggregate.type()));
         Flow flow = new Flow(Wanted.place(windows, aggregation), types, groupedBy.size());
         if (local) {
-            flow.partitionedBy(0);
+            flow.partitionedBy(keys.isEmpty() ? -1 : 0);
         } else {
             flow.gather();
             flow.regroup(keys.size(), parts.merge());

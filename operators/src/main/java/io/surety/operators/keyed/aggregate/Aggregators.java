@@ -19,7 +19,8 @@ public final class Aggregators {
                         ? new DoubleSums(kind == Kind.AVG)
                         : new Sums(kind == Kind.AVG, argument.scale(), result);
             case QUANTILE -> new Ranks(Quantile.of(quantile), result);
-            case MIN, MAX, QUANTILE_EXCEEDS -> throw new IllegalArgumentException(kind + " needs a window of readings");
+            case MIN, MAX, QUANTILE_EXCEEDS, ARG_MIN, ARG_MAX, INCREASE, INTEGRAL ->
+                throw new IllegalArgumentException(kind + " needs a window of readings");
         };
     }
 }

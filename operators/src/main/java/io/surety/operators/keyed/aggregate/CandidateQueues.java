@@ -35,6 +35,18 @@ final class CandidateQueues {
         while (tail > head && queue[tail - 1] >= value) {
             tail -= ENTRY_LONGS;
         }
+        append(group, tail, slide, periodStart, value);
+    }
+
+    /** For queues of candidates for the first reading, where values play no part. */
+    void offerAsFirst(int group, long slide, long periodStart, long value) {
+        append(group, tails[group], slide, periodStart, value);
+    }
+
+    private void append(int group, int from, long slide, long periodStart, long value) {
+        long[] queue = queues[group];
+        int head = heads[group];
+        int tail = from;
         if (tail == head || queue[tail - ENTRY_LONGS] < periodStart) {
             if (tail == queue.length) {
                 tail -= head;
@@ -61,7 +73,12 @@ final class CandidateQueues {
     }
 
     /** Long.MAX_VALUE for an empty queue. */
-    long least(int group) {
+    long headSlide(int group) {
+        return isEmpty(group) ? Long.MAX_VALUE : queues[group][heads[group]];
+    }
+
+    /** Long.MAX_VALUE for an empty queue. */
+    long headValue(int group) {
         return isEmpty(group) ? Long.MAX_VALUE : queues[group][heads[group] + 1];
     }
 

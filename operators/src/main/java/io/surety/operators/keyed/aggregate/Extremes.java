@@ -2,9 +2,10 @@ package io.surety.operators.keyed.aggregate;
 
 import io.surety.operators.Slice;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregate.Kind;
 
 /**
- * MIN or MAX. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
+ * MIN, MAX or ARG_MIN. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
  * one candidate for each period of about sqrt(window / slide) results, and the oldest period's worth of blocks is read
  * again, ahead of expiry, for one candidate a result.
  */
@@ -20,17 +21,19 @@ public final class Extremes implements Accumulator {
     private final long periodSeconds;
     // Inverting every bit reverses the order of values.
     private final long flip;
+    private final boolean byTime;
     private long heldPieces;
     private Bookmark reread = Bookmark.after(Long.MIN_VALUE);
     private long wantedThrough = Long.MIN_VALUE;
 
-    public Extremes(boolean greatest, WindowReadings window, long windowSeconds, QueryPlan query) {
+    public Extremes(Kind kind, WindowReadings window, long windowSeconds, QueryPlan query) {
         this.window = window;
         this.windowSeconds = windowSeconds;
         this.slideSeconds = query.slideSeconds();
         this.offsetSeconds = query.offsetSeconds();
         this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
-        this.flip = greatest ? -1 : 0;
+        this.flip = kind == Kind.MAX ? -1 : 0;
+        this.byTime = kind == Kind.ARG_MIN;
     }
 
     @Override
@@ -93,7 +96,10 @@ public final class Extremes implements Accumulator {
     }
 
     public long extreme(int group) {
-        return Math.min(whole.least(group), oldest.least(group)) ^ flip;
+        if (byTime) {
+            return (whole.headSlide(group) < oldest.headSlide(group) ? whole : oldest).headValue(group);
+        }
+        return Math.min(whole.headValue(group), oldest.headValue(group)) ^ flip;
     }
 
     private void wantPeriodFrom(long slide) {
@@ -104,7 +110,11 @@ public final class Extremes implements Accumulator {
         int[] groups = readings.groups();
         long[] values = readings.values();
         for (int i = 0; i < readings.size(); i++) {
-            queues.offer(groups[i], slide, periodStart, values[i] ^ flip);
+            if (byTime) {
+                queues.offerAsFirst(groups[i], slide, periodStart, values[i]);
+            } else {
+                queues.offer(groups[i], slide, periodStart, values[i] ^ flip);
+            }
         }
     }
 

@@ -14,6 +14,7 @@ public final class GroupedValues {
     private final int[] groups;
     private final long[] values;
     private String[] texts = NO_TEXTS;
+    private long[] timesMs = LongArrays.EMPTY_ARRAY;
     private @Nullable Tiles wholeTile;
 
     /** The column of the whole tile that has the values, or -1. */
@@ -43,6 +44,18 @@ public final class GroupedValues {
         GroupedValues readings = new GroupedValues(size, groups, new long[0]);
         readings.texts = texts;
         return readings;
+    }
+
+    /** Readings among which each group's are in order of time and sequence. */
+    public static GroupedValues inOrder(int size, int[] groups, long[] values, long[] timesMs) {
+        GroupedValues readings = new GroupedValues(size, groups, values);
+        readings.timesMs = timesMs;
+        return readings;
+    }
+
+    /** Only for those that are {@link #inOrder}. */
+    long[] timesMs() {
+        return timesMs;
     }
 
     public int size() {

@@ -130,7 +130,8 @@ final class Sums implements Aggregator, Restorable {
         PackedLongs.read(in, wraps, 0, wraps.length);
     }
 
-    private void addProduct(int group, long value, long copies) {
+    /** Leaves the count as it is. */
+    void addProduct(int group, long value, long copies) {
         long low = value * copies;
         wraps[group] += Math.multiplyHigh(value, copies) - (low >> 63);
         addWrapping(group, low);

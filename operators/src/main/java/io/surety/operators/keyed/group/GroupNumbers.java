@@ -5,12 +5,15 @@ import io.surety.operators.stage.RowMap;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /** Dense numbers for group keys. A number is reused once nothing holds it and it has been reclaimed. */
 final class GroupNumbers {
     private final RowMap keys;
     private final LongArrayList holders = new LongArrayList();
     private final IntArrayList released = new IntArrayList();
+    private final BitSet isReleased = new BitSet();
 
     GroupNumbers(int keyCount) {
         keys = new RowMap(keyCount);
@@ -28,7 +31,8 @@ final class GroupNumbers {
     void hold(int number, int delta) {
         long count = holders.getLong(number) + delta;
         holders.set(number, count);
-        if (count == 0) {
+        if (count == 0 && !isReleased.get(number)) {
+            isReleased.set(number);
             released.add(number);
         }
     }
@@ -42,15 +46,21 @@ final class GroupNumbers {
     }
 
     long heapBytes() {
-        return keys.heapBytes() + HeapSize.of(holders) + HeapSize.of(released);
+        return keys.heapBytes() + HeapSize.of(holders) + HeapSize.of(released) + isReleased.size() / Byte.SIZE;
     }
 
-    void reclaim() {
-        while (!released.isEmpty()) {
-            int number = released.popInt();
-            if (holders.getLong(number) == 0 && keys.has(number)) {
+    void reclaim(IntPredicate kept) {
+        for (int index = released.size() - 1; index >= 0; index--) {
+            int number = released.getInt(index);
+            if (holders.getLong(number) == 0) {
+                if (kept.test(number)) {
+                    continue;
+                }
                 keys.remove(number);
             }
+            isReleased.clear(number);
+            released.set(index, released.topInt());
+            released.popInt();
         }
     }
 }

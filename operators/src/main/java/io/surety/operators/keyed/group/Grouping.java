@@ -6,6 +6,7 @@ import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.Tiles;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each reading in a window its group. */
@@ -44,6 +45,6 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
         return false;
     }
 
-    /** Frees the numbers of groups with no readings left. Their rows must have been withdrawn. */
-    default void reclaim() {}
+    /** Frees the numbers of groups with no readings left, unless they are to be kept. Their rows must have been withdrawn. */
+    default void reclaim(IntPredicate kept) {}
 }

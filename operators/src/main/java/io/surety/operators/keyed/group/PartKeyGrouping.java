@@ -7,6 +7,7 @@ import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Groups by some key columns. An id's group is looked up whenever the id enters the window, since ids are recycled. */
 final class PartKeyGrouping implements Grouping {
@@ -65,7 +66,7 @@ final class PartKeyGrouping implements Grouping {
     }
 
     @Override
-    public void reclaim() {
-        numbers.reclaim();
+    public void reclaim(IntPredicate kept) {
+        numbers.reclaim(kept);
     }
 }

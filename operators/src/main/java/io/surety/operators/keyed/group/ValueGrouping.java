@@ -6,6 +6,7 @@ import io.surety.storage.HeapSize;
 import io.surety.storage.block.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Groups by key columns and by values of the reading, which takes a lookup for each reading. */
 final class ValueGrouping implements Grouping {
@@ -59,7 +60,7 @@ final class ValueGrouping implements Grouping {
     }
 
     @Override
-    public void reclaim() {
-        numbers.reclaim();
+    public void reclaim(IntPredicate kept) {
+        numbers.reclaim(kept);
     }
 }
