@@ -3,6 +3,9 @@ package io.surety.simulation;
 import static io.surety.dataflow.load.NodeLoad.Operators.RUNNING;
 import static io.surety.dataflow.load.NodeLoad.Operators.SHORT_OF_HEAP;
 import static io.surety.dataflow.load.NodeLoad.Operators.WARMING;
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.NodeAddress;
@@ -10,6 +13,8 @@ import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Part;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
 import io.surety.control.planning.Loads;
 import io.surety.control.planning.Shortfall;
 import io.surety.control.planning.Steward;
@@ -17,6 +22,7 @@ import io.surety.dataflow.load.DiskWatch;
 import io.surety.dataflow.load.NodeLoad;
 import io.surety.dataflow.load.Weight;
 import io.surety.mesh.Identity;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +31,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Where copies go, on made-up surveys of twelve nodes. */
+/** Where copies go, on made-up surveys. */
 class RebuildPlanTest {
     private static final Set<String> LOST = Set.of("n5", "n6");
 
@@ -43,12 +52,60 @@ class RebuildPlanTest {
         assertThat(Part.allOf(draft.map()))
                 .filteredOn(part -> !moving.contains(part))
                 .anyMatch(part -> !Collections.disjoint(part.placement().replicas(), LOST));
-        assertThat(moving)
-                .hasSize(40)
+        assertThat(moving).hasSize(40);
+        assertThat(Part.allOf(draft.map()))
                 .filteredOn(part -> part.placement().replicas().containsAll(LOST))
-                .hasSizeGreaterThan(35);
+                .hasSizeGreaterThan(10)
+                .isSubsetOf(moving);
         assertThat(moving.stream().map(part -> part.placement().move().to()).distinct())
                 .hasSize(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 24, 5", "30, 60, 2", "60, 120, 2", "30, 480, 13", "1000, 500, 1"})
+    void twoNodesShareFewPartitionsAndAllHaveEqualRoles(int nodes, int partitions, long mostShared) {
+        List<Placement> placements = placements(draftOf(nodes, partitions));
+
+        assertThat(counts(placements.stream()
+                        .map(Placement::replicas)
+                        .flatMap(all -> all.stream()
+                                .flatMap(one ->
+                                        all.stream().filter(not(one::equals)).map(other -> one + other)))))
+                .allMatch(shared -> shared <= mostShared);
+        assertThat(placements).allMatch(placed -> Set.copyOf(placed.replicas()).size() == 5);
+        for (int first : List.of(1, 3, 5)) {
+            assertThat(counts(placements.stream()
+                            .flatMap(placed -> placed.replicas().stream().limit(first))))
+                    .allMatch(held -> held <= Math.ceilDiv(first * partitions, nodes));
+        }
+    }
+
+    @Test
+    void theWorkOfTwoLostNeighboursFallsOnManyNodes() {
+        for (int node = 0; node < 29; node++) {
+            Draft draft = draftOf(30, 60);
+            Set<String> lost = Set.of("n" + node, "n" + (node + 1));
+
+            survey(draft, lost);
+
+            // Each computed six.
+            assertThat(counts(placements(draft).stream().flatMap(placed -> placed.computing().stream())))
+                    .allMatch(computed -> computed <= 8)
+                    .filteredOn(computed -> computed > 6)
+                    .hasSizeGreaterThanOrEqualTo(9);
+        }
+    }
+
+    @Test
+    void onlyPartsThatMakeUpForALostNodeAreRestoring() {
+        Draft draft = draftOf(30, 60);
+        assertThat(placements(draft)).noneMatch(placed -> placed.isRestoring(LOST, 3));
+
+        survey(draft, LOST);
+
+        assertThat(placements(draft))
+                .allMatch(placed -> placed.isRestoring(LOST, 3) != Collections.disjoint(placed.replicas(), LOST))
+                .noneMatch(placed -> placed.isRestoring(Set.of(), 3));
     }
 
     @Test
@@ -118,11 +175,28 @@ class RebuildPlanTest {
                 .computing();
     }
 
+    private static List<Placement> placements(Draft draft) {
+        return draft.map().streams().getFirst().partitions().stream()
+                .map(PartitionEntry::placement)
+                .toList();
+    }
+
+    private static Collection<Long> counts(Stream<String> names) {
+        return names.collect(groupingBy(name -> name, counting())).values();
+    }
+
+    private static Draft draftOf(int nodes, int partitions) {
+        return draftOf(Collections.nCopies(nodes, ""), partitions);
+    }
+
     /** Has a node in each letter's zone. */
     private static Draft draftOf(String zones, int partitions) {
-        List<NodeAddress> nodes = IntStream.range(0, zones.length())
-                .mapToObj(node ->
-                        new NodeAddress("n" + node, "", "", "host" + node + ":7402", zones.substring(node, node + 1)))
+        return draftOf(zones.chars().mapToObj(Character::toString).toList(), partitions);
+    }
+
+    private static Draft draftOf(List<String> zones, int partitions) {
+        List<NodeAddress> nodes = IntStream.range(0, zones.size())
+                .mapToObj(node -> new NodeAddress("n" + node, "", "", "host" + node + ":7402", zones.get(node)))
                 .toList();
         Draft draft = new Draft(ControlState.founding(Identity.founding(1, false, nodes)), 1_800_000_000_000L);
         CatalogEdits.apply(draft, LiveCluster.manifest("partitions: " + partitions, "t priority: 0"));

@@ -20,6 +20,7 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.LoadMeter;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Replicas {
     private final NodeServices services;
     private final Map<String, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Set<String> inTransit = new HashSet<>();
+    private final List<Placement> placements = new ArrayList<>();
     private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
     private final Set<String> knownSideGroups = new HashSet<>();
@@ -63,6 +65,9 @@ public final class Replicas {
             combiners.mapChanged();
             closes.follow(state.map());
         }
+        Set<String> down = state.attendance().downSince().keySet();
+        int computing = state.map().redundancy().computing();
+        services.pace().setRestoring(placements.stream().anyMatch(placed -> placed.isRestoring(down, computing)));
         hosted.forEach((name, host) -> tell(name, host, state));
     }
 
@@ -89,6 +94,7 @@ public final class Replicas {
     private void place(ClusterMap map) {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
         inTransit.clear();
+        placements.clear();
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
@@ -164,7 +170,11 @@ public final class Replicas {
         if (placement.inTransitAt(services.links().self())) {
             inTransit.add(name);
         }
-        if (placement.hosts().contains(services.links().self()) && !unwanted.remove(name)) {
+        if (!placement.hosts().contains(services.links().self())) {
+            return;
+        }
+        placements.add(placement);
+        if (!unwanted.remove(name)) {
             List<String> alike = hosted.keySet().stream()
                     .filter(other -> other.startsWith(id.family() + "-"))
                     .toList();

@@ -2,9 +2,11 @@ package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.consensus.GroupStatus;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +117,12 @@ public record Placement(
         return move == null
                 ? replicas
                 : Stream.concat(replicas.stream(), Stream.of(move.extra())).toList();
+    }
+
+    /** Whether some host is making up for a missing copy, or loading to compute in place of a node that is down. */
+    public boolean isRestoring(Set<String> down, int wantedComputing) {
+        boolean rebuilding = move != null && !move.retiring && (move.from.equals(NOWHERE) || down.contains(move.from));
+        return rebuilding || (computing().size() > wantedComputing && !Collections.disjoint(computing(), down));
     }
 
     public boolean inTransitAt(String node) {

@@ -47,7 +47,7 @@ public final class Placer {
                 .toList();
     }
 
-    /** Consecutive nodes, least loaded first, so that each leads and follows as often as any other. */
+    /** Takes the nodes in turn, least loaded first, so that each leads and follows as often as any other. */
     static List<Placement> spread(Draft draft, Part.Kind kind, int parts) {
         Redundancy redundancy = draft.map().redundancy();
         return spreadOver(nodesFor(draft, kind.copies(redundancy)), redundancy, kind, parts);
@@ -68,7 +68,7 @@ public final class Placer {
             List<NodeAddress> nodes, Redundancy redundancy, Part.Kind kind, int parts) {
         int copies = kind.copies(redundancy);
         int leastShared = Zones.leastShared(nodes, copies);
-        List<Placement> placements = new ArrayList<>();
+        List<List<String>> inOrder = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int first = (int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part);
             List<String> replicas = new ArrayList<>(Zones.pick(nodes, first, copies, leastShared));
@@ -77,10 +77,11 @@ public final class Placer {
             if (part / nodes.size() % 2 == 1 && replicas.size() > 2) {
                 Collections.swap(replicas, 1, 2);
             }
-            placements.add(
-                    Placement.on(List.copyOf(replicas), kind == Part.Kind.PARTITION ? redundancy.computing() : copies));
+            inOrder.add(List.copyOf(replicas));
         }
-        return placements;
+        return Scatter.over(nodes, copies, inOrder).stream()
+                .map(replicas -> Placement.on(replicas, kind == Part.Kind.PARTITION ? redundancy.computing() : copies))
+                .toList();
     }
 
     /** For a consensus group. */

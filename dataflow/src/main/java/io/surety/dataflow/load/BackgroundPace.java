@@ -10,11 +10,17 @@ import java.util.concurrent.atomic.DoubleAdder;
  * loop.
  */
 public final class BackgroundPace {
-    /** Live and background work together stay under this share of the cores, and so does the whole machine, with its kernel and neighbours. */
-    private static final double MOST_BUSY = 0.6;
+    /**
+     * @param mostBusy live and background work together stay under this share of the cores, and so does the whole machine,
+     *     with its kernel and neighbours
+     * @param leastShare what background work gets even on a full node
+     */
+    private record Allowance(double mostBusy, double leastShare) {}
 
-    /** Even on a full node a lost copy must be rebuilt in the end. */
-    private static final double LEAST_SHARE = 0.05;
+    private static final Allowance USUAL = new Allowance(0.6, 0.05);
+
+    /** Until lost copies are back, one more loss or one slow node can stop results. */
+    private static final Allowance RESTORING = new Allowance(0.8, 0.15);
 
     /** Results that stay slow for this long with no background work are slow for another reason. */
     private static final long LONGEST_STOP_MS = 30_000;
@@ -38,13 +44,14 @@ public final class BackgroundPace {
     private final int cores;
     private final DoubleAdder computedMs = new DoubleAdder();
     private final AtomicLong paidUpAtUs;
-    private volatile double spareShare = MOST_BUSY / 2;
+    private volatile double liveShare = USUAL.mostBusy / 2;
+    private volatile Allowance allowance = USUAL;
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
     private volatile long closeAtMs = Long.MIN_VALUE;
     private volatile double idleShare = 1;
     private volatile double ownShare;
     private boolean ceilingNear;
-    private double lastShare = spareShare;
+    private double lastShare = USUAL.mostBusy - liveShare;
 
     public BackgroundPace(Clock clock, int cores) {
         this.clock = clock;
@@ -57,7 +64,7 @@ public final class BackgroundPace {
         this.idleShare = idleShare;
         ownShare = processMs / periodMs / cores;
         double busyShare = Math.max(ownShare, 1 - idleShare);
-        spareShare = MOST_BUSY - Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
+        liveShare = Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
         // What was done on a full node is rested for sooner once there is room.
         double cheaper = Math.min(1, lastShare / share());
         long nowUs = clock.monotonicMs() * 1000;
@@ -76,7 +83,13 @@ public final class BackgroundPace {
     }
 
     private double share() {
-        return isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
+        Allowance now = allowance;
+        return isStopped() ? now.leastShare : Math.max(now.leastShare, now.mostBusy - liveShare);
+    }
+
+    /** Takes in whether a part that this node hosts is making up for a lost replica. */
+    public void setRestoring(boolean restoring) {
+        allowance = restoring ? RESTORING : USUAL;
     }
 
     /** Takes in that a slide closes in so long, and another each second from then. */

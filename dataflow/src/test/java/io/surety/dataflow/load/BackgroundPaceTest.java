@@ -41,6 +41,19 @@ class BackgroundPaceTest {
         assertThat(coresTaken(0.4, 4, 20)).isCloseTo(0.2, within(0.05));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.5, false, 0.6", "1.5, false, 0.3", "0.5, true, 0.3"})
+    void restoringLostCopiesHasAShareOfEvenABusyMachine(double othersCores, boolean ceilingNear, double expectedCores) {
+        neighboursCores = othersCores;
+        pace.setCeilingNear(ceilingNear);
+        pace.setRestoring(true);
+        coresTaken(0.5, 4, 4);
+        assertThat(coresTaken(0.5, 4, 10)).isCloseTo(expectedCores, within(0.05));
+
+        pace.setRestoring(false);
+        assertThat(coresTaken(0.5, 4, 10)).isLessThan(expectedCores / 2);
+    }
+
     @Test
     void everySecondHasALullFarFromItsClose() {
         assertThat(pace.isLull()).isTrue();
