@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,12 +43,14 @@ final class Scatter {
 
     /** Takes parts that lie in order round the ring of nodes. On a short ring every node shares with all others already. */
     static List<List<String>> over(List<NodeAddress> ring, int copies, List<List<String>> replicas) {
-        if (ring.size() < 2 * copies || replicas.size() < 2) {
+        if (ring.size() < 2 * copies) {
             return replicas;
         }
         Scatter scatter = new Scatter(ring, replicas);
-        scatter.staggerLaps(copies);
-        for (int round = 0; round < ROUNDS; round++) {
+        if (replicas.size() > NodeSettings.FAN_IN) {
+            scatter.staggerLaps(copies);
+        }
+        for (int round = 0; round < ROUNDS && scatter.somePairSharesSeveral(); round++) {
             scatter.offerAll(round);
         }
         return scatter.parts.stream()
@@ -64,6 +67,12 @@ final class Scatter {
             List<int[]> lap = parts.subList(from, Math.min(parts.size(), from + ids.size()));
             Collections.rotate(lap, -controlNodes - from / ids.size());
         }
+    }
+
+    private boolean somePairSharesSeveral() {
+        return parts.stream()
+                .anyMatch(part -> Arrays.stream(part)
+                        .anyMatch(one -> Arrays.stream(part).anyMatch(other -> other != one && shared[one][other] > 1)));
     }
 
     private void offerAll(int round) {
