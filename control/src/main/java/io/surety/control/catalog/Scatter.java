@@ -72,7 +72,8 @@ final class Scatter {
     private boolean somePairSharesSeveral() {
         return parts.stream()
                 .anyMatch(part -> Arrays.stream(part)
-                        .anyMatch(one -> Arrays.stream(part).anyMatch(other -> other != one && shared[one][other] > 1)));
+                        .anyMatch(
+                                one -> Arrays.stream(part).anyMatch(other -> other != one && shared[one][other] > 1)));
     }
 
     private void offerAll(int round) {

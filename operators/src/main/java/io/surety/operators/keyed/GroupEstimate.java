@@ -11,17 +11,24 @@ import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
+import java.util.List;
 import java.util.Objects;
 
 /**
  * What one window's operators will report as their {@link KeyedOperators#heapBytes}, worked out from the plan alone.
  *
  * @param bytesPerGroup where the window has value groups, each distinct value of each group is one
+ * @param bytesPerOuterGroup for each group that the groups are grouped into, such as a home for its plugs
  * @param quantileMeasures how many copies of the values it keeps for quantiles
  * @param distinctMeasures and for distinct counts
  * @param indexedMeasures and on disk, for comparisons with a quantile
  */
-public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long distinctMeasures, long indexedMeasures) {
+public record GroupEstimate(
+        long bytesPerGroup,
+        long bytesPerOuterGroup,
+        long quantileMeasures,
+        long distinctMeasures,
+        long indexedMeasures) {
     /** For each distinct value of each group, at worst. */
     public static final int QUANTILE_BYTES_PER_VALUE = 12;
 
@@ -58,8 +65,12 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                     ? RUNG_BYTES
                     : 0;
         }
+        long outerBytes = 0;
         for (KeyedPlan.Feed feed : keyed.feeds()) {
-            bytes += feed.window() == windowIndex ? bytesOf(feed, width, text) : 0;
+            if (feed.window() == windowIndex) {
+                bytes += bytesOf(feed.stages(), width, text);
+                outerBytes += outerBytesOf(feed.stages(), text);
+            }
         }
         if (ProjectionCheck.stagesOf(plan).stream()
                 .anyMatch(stage -> stage instanceof Stage.Select select && keepsInput(select))) {
@@ -67,6 +78,7 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
         }
         return new GroupEstimate(
                 bytes,
+                outerBytes,
                 quantiles,
                 measures(window, WindowAggregate.Kind.COUNT_DISTINCT),
                 measures(window, WindowAggregate.Kind.QUANTILE_EXCEEDS));
@@ -89,16 +101,16 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
             case COUNT_DISTINCT -> 128;
             case QUANTILE ->
                 OrderedCounts.bytesPerGroup(windowSeconds, 1) - OrderedCounts.bytesPerGroup(windowSeconds, 0);
-            case QUANTILE_EXCEEDS -> 64;
+            case QUANTILE_EXCEEDS -> 8;
             case MIN, MAX, ARG_MIN -> 64 + (long) (40 * Math.sqrt((double) windowSeconds / slideSeconds));
         };
     }
 
     /** Stops at the first regrouping, after which rows are fewer by an unknown factor. */
-    private static long bytesOf(KeyedPlan.Feed feed, int inputWidth, boolean text) {
+    private static long bytesOf(List<Stage> stages, int inputWidth, boolean text) {
         long bytes = 0;
         int width = inputWidth;
-        for (Stage stage : feed.stages()) {
+        for (Stage stage : stages) {
             switch (stage) {
                 case Stage.Select select -> {
                     bytes += keepsInput(select) ? objectBytes(width, text) : 0;
@@ -109,16 +121,36 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
                 }
                 case Stage.Regroup regroup -> {
                     return bytes
-                            + (long) TREE_ENTRY_BYTES
-                                    * (1
-                                            + regroup.aggregates().stream()
-                                                    .mapToInt(each ->
-                                                            each.kind() == WindowAggregate.Kind.QUANTILE ? 3 : 1)
-                                                    .sum());
+                            + regroup.aggregates().stream()
+                                    .mapToLong(each -> bytesOfMember(each.kind()))
+                                    .sum();
                 }
             }
         }
         return bytes + slotBytes(width, text) + INDEX_BYTES + objectBytes(width, text);
+    }
+
+    /** What an outer group's aggregate keeps of each of its members. */
+    private static long bytesOfMember(WindowAggregate.Kind kind) {
+        return switch (kind) {
+            case COUNT, SUM, AVG -> 0;
+            case QUANTILE -> 3 * TREE_ENTRY_BYTES;
+            default -> TREE_ENTRY_BYTES;
+        };
+    }
+
+    private static long outerBytesOf(List<Stage> stages, boolean text) {
+        for (int index = 0; index < stages.size(); index++) {
+            if (stages.get(index) instanceof Stage.Regroup(int keys, var aggregates) && keys > 0) {
+                return slotBytes(keys, text)
+                        + INDEX_BYTES
+                        + aggregates.stream()
+                                .mapToLong(each -> bytesOf(each.kind(), 1, 1))
+                                .sum()
+                        + bytesOf(stages.subList(index + 1, stages.size()), keys + aggregates.size(), text);
+            }
+        }
+        return 0;
     }
 
     private static boolean keepsInput(Stage.Select select) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Holds what each kind of state says of its size against what the collector frees when that state is dropped. */
 class HeapChargeTest {
     private static final int KEYS = 20_000;
+    private static final int SITES = KEYS / 4;
     private static final int SLIDES = 12;
     private static final String HOP = "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND)";
 
@@ -71,9 +72,10 @@ class HeapChargeTest {
         GroupEstimate estimate = GroupEstimate.of(plan, 0, Reading.SCHEMA);
         long bytesPerValue = estimate.quantileMeasures() * GroupEstimate.QUANTILE_BYTES_PER_VALUE
                 + estimate.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
-        double foretold = groups * estimate.bytesPerGroup() + 10L * KEYS * bytesPerValue;
+        double foretold =
+                groups * estimate.bytesPerGroup() + SITES * estimate.bytesPerOuterGroup() + 10L * KEYS * bytesPerValue;
         assertThat(foretold / Objects.requireNonNull(operators.get()).heapBytes())
-                .isBetween(0.7, 2.5);
+                .isBetween(0.7, 1.5);
         assertCharge(operators, KeyedOperators::heapBytes, 1.7);
         assertThat(blocks.closedThrough()).isEqualTo(SLIDES);
     }
