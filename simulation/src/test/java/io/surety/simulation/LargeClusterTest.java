@@ -104,13 +104,14 @@ class LargeClusterTest {
     private static CompletableFuture<byte[]> readWithCopiesCutFrom(List<Integer> cutOff, boolean ofRows) {
         LiveCluster live = new LiveCluster(5, 10, Redundancy.ONE);
         live.start(TASK + " priority: 0");
+        int distant = 9;
         List<String> holders = ofRows
                 ? live.placements().stream()
                         .filter(replicas -> !replicas.contains(live.cluster.id(0)))
+                        .filter(replicas -> !replicas.contains(live.cluster.id(distant)))
                         .findFirst()
                         .orElseThrow()
                 : IntStream.range(0, 3).mapToObj(live.cluster::id).toList();
-        int distant = 9;
         assertThat(holders).doesNotContain(live.cluster.id(distant));
         long from = live.simulation.nowMs() / 1000 - 8;
         Gateway gateway = live.cluster.gateway(distant);

@@ -23,6 +23,11 @@ import java.util.function.LongFunction;
 public final class StateEstimate {
     private static final long ASSUMED_RATE = 100_000;
     private static final int KEYS = 100_000;
+
+    /** What readings take in tiles, against a list of them. */
+    private static final double TILED_SHARE = 1 / 6.0;
+
+    private static final double CACHE_BYTES = 5e6;
     private static final double BLOCK_BYTES_PER_READING_AND_COLUMN = 1.6;
     private static final double COUNTS_BYTES_PER_READING = 0.22;
     private static final double COUNTS_BYTES_PER_SLIDE = 45;
@@ -93,9 +98,12 @@ public final class StateEstimate {
     /** How many keys there are is not declared anywhere, so their cost is given by the hundred thousand. */
     private void addOpenReadings() {
         long seconds = Math.ceilDiv(schema.latenessMs(), 1000) + 1;
-        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: up to "
-                + size(rate * seconds * Room.bytesPerOpenReading(schema)) + " of heap, and "
-                + size((double) KEYS * Room.bytesPerKey(schema)) + " for each " + KEYS + " keys");
+        double listedBytes = rate * seconds * Room.bytesPerOpenReading(schema);
+        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: "
+                + size(listedBytes * TILED_SHARE) + " of heap, "
+                + size((double) KEYS * Room.bytesPerKey(schema)) + " for each " + KEYS + " keys, and "
+                + size(CACHE_BYTES) + " of caches for each busy partition");
+        lines.add("    unless most keys report once a second: up to " + size(listedBytes) + " of heap");
     }
 
     private void addCounts(GlobalWindow window) {
@@ -132,7 +140,11 @@ public final class StateEstimate {
     private void addGroups(WindowAggregation window, GroupEstimate groups) {
         double readings = rate * window.windowSeconds();
         String each = "  groups over " + length(window.windowSeconds()) + ": "
-                + size((double) groups.bytesPerGroup() * KEYS) + " of heap for each " + KEYS;
+                + size((double) groups.bytesPerGroup() * KEYS) + " of heap for each " + KEYS
+                + (groups.bytesPerOuterGroup() > 0
+                        ? ", and " + size((double) groups.bytesPerOuterGroup() * KEYS) + " for each " + KEYS
+                                + " that those are grouped into"
+                        : "");
         if (!window.valueGroups().isEmpty()) {
             lines.add(each + ", where EACH DISTINCT VALUE of each group counts as one, at each partition and again at"
                     + " each node with a subscriber. Grouping by the stream's first key column avoids this");

@@ -83,7 +83,8 @@ class ExplanationTest {
                 """.formatted("HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)");
 
         assertThat(explain("fleet", manifest, NOTHING).state())
-                .anyMatch(line -> line.contains("1m of open readings") && line.contains("290 MB of heap"))
+                .anyMatch(line -> line.contains("1m of open readings") && line.contains("48 MB of heap"))
+                .anyMatch(line -> line.contains("unless most keys report once a second: up to 290 MB of heap"))
                 .anyMatch(line -> line.contains("if values never repeat: up to 2.9 GB of disk, 11 GB of heap"));
         assertThat(explain("regions", manifest, NOTHING).state())
                 .anyMatch(line -> line.contains("if values never repeat: up to 4.3 GB of heap"));
@@ -97,6 +98,7 @@ class ExplanationTest {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
                 .anyMatch(line -> line.startsWith("for each of 5 replicas (only 3 compute"))
                 .anyMatch(line -> line.contains("of counts: 9 GB of disk"))
+                .anyMatch(line -> line.contains("1.6 MB of heap for each 100000, and 25 MB for each 100000 that those"))
                 .anyMatch(line -> line.contains("1h of readings: 3.5 GB of disk"));
     }
 }
