@@ -41,9 +41,9 @@ final class Scatter {
         }
     }
 
-    /** Takes parts that lie in order round the ring of nodes. On a short ring every node shares with all others already. */
+    /** Takes parts that lie in order round the ring of nodes. On a short ring every node shares with nearly all others already. */
     static List<List<String>> over(List<NodeAddress> ring, int copies, List<List<String>> replicas) {
-        if (ring.size() < 2 * copies) {
+        if (ring.size() <= 2 * copies) {
             return replicas;
         }
         Scatter scatter = new Scatter(ring, replicas);
