@@ -62,8 +62,8 @@ final class Stretches {
                 return stretch;
             }
         }
-        int length = (int) Math.min(
-                directory.startAt(end) - directory.startAt(first), log.get().valueBytes(slide - 1, slide));
+        int claimed = directory.startAt(end) - directory.startAt(first);
+        int length = (int) Math.clamp(claimed, 0, log.get().valueBytes(slide - 1, slide));
         // With room for the ends of its chunks, their checksums, and a somewhat longer stretch later.
         int capacity = length + length / 16 + 3 * SlideLog.CHUNK_BYTES;
         long mostBytes = Math.min(MOST_BYTES, (long) MOST_SLIDES * directory.startAt(directory.tiles()));
@@ -75,7 +75,7 @@ final class Stretches {
         if (chunks == null || chunks.reserve(0).length < capacity - length / 20) {
             chunks = new ByteWriter(capacity);
         }
-        log.get().getChunks(slide, directory.startAt(first), length, chunks);
+        log.get().getChunks(slide, directory.startAt(first), claimed, chunks);
         kept.addFirst(new Stretch(slide, directory, first, end, chunks));
         bytes += kept.getFirst().heapBytes();
         return kept.getFirst();
