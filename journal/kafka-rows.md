@@ -49,3 +49,4 @@ Turning one line of four columns into records, on two cores of a busy machine; t
 That is under 2 µs a row, or a ninth of a core if every home changes every second, so nothing was tuned. The label and the names make a record eleven times its row; they repeat, so a producer's compression should win most of that back (not measured).
 
 `ByRowTest` restarts the task after every record of a script with removals, withheld rows and a failing query. `KillsIT` compares a real topic with the true last result after ten rounds of killed nodes, workers and brokers.
+In one run against real nodes with silent homes, the task was restarted at 43 random records. Its records, compacted, equalled each of 91 complete results, and kept withheld rows through 17 others.

@@ -57,3 +57,6 @@ One run: three nodes and a Python receiver on loopback, sharing two cores of a b
 One request is under way at a time, so the limit is a result for each round trip: a receiver must answer within the task's slide to keep up. Batches would lift that, but the same result would then come under different ids.
 
 That run found one bug: a webhook with no result to read kept showing an old failure to read them, since only a result cleared it.
+
+A second run, with TLS, had a fifth of the homes fall silent, paused the sender for 12 s, and then killed every node at once. The rows that the receiver built up equalled all 203 results of two tasks,
+with slides of 1 s and 3 s. Of 181 deliveries, 52 were incomplete and 7 were repeats.
