@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>
+      <artifactId>surety-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
       <artifactId>surety-bench</artifactId>
     </dependency>
     <dependency>

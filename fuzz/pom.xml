@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>
+      <artifactId>surety-postgres</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
       <artifactId>surety-simulation</artifactId>
       <scope>test</scope>
     </dependency>

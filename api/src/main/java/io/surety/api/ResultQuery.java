@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key text for the leading key columns; empty for all rows
  * @param share only the rows whose keys hash into it are sent
+ * @param background whether it gives way to all other subscribers, for time and for heap
  */
 public record ResultQuery(
         @Nullable Long from,
@@ -19,7 +20,8 @@ public record ResultQuery(
         List<String> key,
         boolean skipEmpty,
         HashRange share,
-        Tracking tracking) {
+        Tracking tracking,
+        boolean background) {
     /** As {@code from}: the task's first result, from which steps then count. */
     public static final long FIRST = Long.MIN_VALUE;
 
@@ -32,6 +34,20 @@ public record ResultQuery(
      */
     public record Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
         public static final Tracking NONE = new Tracking(0, null, false);
+    }
+
+    /** A query with its task's priority. */
+    public ResultQuery(
+            @Nullable Long from,
+            @Nullable Long until,
+            Rows rows,
+            long limit,
+            long step,
+            List<String> key,
+            boolean skipEmpty,
+            HashRange share,
+            Tracking tracking) {
+        this(from, until, rows, limit, step, key, skipEmpty, share, tracking, false);
     }
 
     /** A query for results alone. */
@@ -57,6 +73,10 @@ public record ResultQuery(
             List<String> key,
             boolean skipEmpty) {
         this(from, until, rows, limit, step, key, skipEmpty, HashRange.ALL);
+    }
+
+    public ResultQuery inBackground() {
+        return new ResultQuery(from, until, rows, limit, step, key, skipEmpty, share, tracking, true);
     }
 
     /** How much of each result's rows is sent. */

@@ -7,6 +7,7 @@ import io.surety.cluster.Node;
 import io.surety.kernels.WarmUp;
 import io.surety.platform.host.HostPlatform;
 import io.surety.platform.host.MarkingPacer;
+import io.surety.postgres.node.PostgresPort;
 import io.surety.server.Server;
 import io.surety.server.access.Access;
 import io.surety.server.access.NodeSecrets;
@@ -41,7 +42,7 @@ final class NodeCommand implements Callable<Integer> {
             names = "--port",
             paramLabel = "P",
             description =
-                    "HTTP is on P, binary ingest on P+1, peers on P+2 and MQTT on P+3. Default: ${DEFAULT-VALUE}.")
+                    "HTTP is on P, binary ingest on P+1, peers on P+2, MQTT on P+3 and PostgreSQL on P+4. Default: ${DEFAULT-VALUE}.")
     int port = NodePorts.DEFAULT;
 
     @Option(
@@ -110,14 +111,10 @@ final class NodeCommand implements Callable<Integer> {
                 secrets == null ? null : secrets.peers(),
                 HostPlatform.haltAfter(log::finish));
         started.complete(start(platform, new NodeSettings(address, seeds, Server.replanner())));
-        Server.start(
-                started.join(),
-                secrets == null ? Access.OPEN : secrets.clients(),
-                receivers(),
-                listenHost,
-                ports.http(),
-                ports.ingest(),
-                ports.mqtt());
+        Access access = secrets == null ? Access.OPEN : secrets.clients();
+        Server server = Server.start(
+                started.join(), access, receivers(), listenHost, ports.http(), ports.ingest(), ports.mqtt());
+        PostgresPort.open(server, started.join(), access, ports.postgres());
         new Senders(started.join(), receivers()).start();
 
         LoggerFactory.getLogger(NodeCommand.class)

@@ -12,6 +12,7 @@ enum Targets {
     HTTP(500, PortTarget::http),
     MQTT(500, PortTarget::mqtt),
     BINARY(500, PortTarget::binary),
+    POSTGRES(20_000, PostgresTarget::new),
     PEER_MESSAGES(20_000, PeerTarget::decoders),
     PEER_PORT(2_000, PeerTarget::node),
     FILES(2_000, FileTarget::create),

@@ -1,5 +1,6 @@
 package io.surety.server;
 
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -29,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
 public final class Server implements AutoCloseable {
@@ -61,11 +63,15 @@ public final class Server implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
     private final ExecutorService compiler =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private final EventLoopGroup addedLoops = loops("added-io", 1);
+    private final ClientFiles files = ClientFiles.ofThisProcess();
+    private final String bindHost;
     private int httpPort;
     private int ingestPort;
     private int mqttPort;
 
-    private Server(boolean secured) {
+    private Server(boolean secured, String bindHost) {
+        this.bindHost = bindHost;
         // Each sends batches of its own, so few are cheaper. But a fleet's handshakes need every core.
         mqttThreads = Math.clamp(secured ? CORES : CORES / 2, 1, 8);
         mqttLoops = new MultiThreadIoEventLoopGroup(
@@ -121,7 +127,7 @@ public final class Server implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         MeteredGateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
-        Server server = new Server(access.secured());
+        Server server = new Server(access.secured(), bindHost);
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(
                 gateway,
@@ -130,7 +136,7 @@ public final class Server implements AutoCloseable {
                 new Parsers(server.parsers, server.largeParsers),
                 server.compiler,
                 receivers);
-        ClientFiles files = ClientFiles.ofThisProcess();
+        ClientFiles files = server.files;
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
         MqttPort mqtt = new MqttPort(
@@ -167,6 +173,16 @@ public final class Server implements AutoCloseable {
         return server;
     }
 
+    /**
+     * Opens one more port, for a protocol that starts TLS by itself. One thread serves its connections.
+     *
+     * @throws UncheckedIOException if it cannot be bound
+     */
+    public void listenInClear(String name, int port, Consumer<ChannelPipeline> protocol) {
+        new Listener(accepting, NioServerSocketChannel::new, Access.OPEN, bindHost)
+                .listen(port, 1, addedLoops, new Admission(name, ClientFiles.Kind.OTHER, files), protocol);
+    }
+
     public int httpPort() {
         return httpPort;
     }
@@ -186,6 +202,7 @@ public final class Server implements AutoCloseable {
         httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        addedLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         merging.shutdownNow();
         keeping.shutdownNow();
         parsers.shutdownNow();

@@ -59,11 +59,12 @@ class ArchitectureTest {
                     "cluster",
                     "protocol platform storage consensus ingest query operators api mesh dataflow control backup"),
             entry("server", "protocol platform platform.host query sql api control"),
+            entry("postgres", "protocol query api server"),
             entry("kafka", "protocol client server"),
             entry("bench", "protocol client workload reference"),
             entry(
                     "cli",
-                    "protocol platform platform.host kernels query api control backup cluster server client workload bench"),
+                    "protocol platform platform.host kernels query api control backup cluster server postgres client workload bench"),
             entry(
                     "simulation",
                     "protocol platform platform.sim storage consensus ingest query sql operators"

@@ -177,7 +177,7 @@ class DevicesTest {
     @Test
     void eachKindOfDeviceIsCountedThroughTheBridge(@TempDir Path dir) throws Exception {
         assumeTrue(find("mosquitto").isPresent(), "Mosquitto's broker is not installed");
-        int port = mqttPort(0) + 1;
+        int port = mqttPort(0) + 2;
         String bridge = Files.readString(EXAMPLES.resolve("mosquitto-bridge.conf"))
                 .replaceFirst("(?m)^address .*", "address 127.0.0.1:" + mqttPort(0) + "\nremote_clientid bridge");
         Path settings = Files.writeString(

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Three node processes and a small fleet. Set surety.test.seed to repeat a trace. */
@@ -20,6 +22,19 @@ final class RealCluster {
 
     static Site start(Path dir) throws IOException, InterruptedException {
         return Site.local(ProcessCluster.suretyCommand(), dir, 3, freePorts(), 0, true, false);
+    }
+
+    static ProcessBuilder surety(Path dir, String arguments) throws IOException {
+        List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
+        command.addAll(List.of(arguments.split(" ", -1)));
+        return new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
+    }
+
+    /** With the secrets that `init` puts in s. */
+    static ProcessBuilder securedNode(Path dir, int firstPort, int node) throws IOException {
+        String arguments = "node --id n" + node + " --dir n" + node + " --port " + (firstPort + 10 * node);
+        return surety(dir, arguments + " --secrets s/nodes/127.0.0.1")
+                .redirectOutput(dir.resolve(node + ".log").toFile());
     }
 
     static long seed() {

@@ -1,12 +1,12 @@
 package io.surety.system;
 
+import static io.surety.system.RealCluster.surety;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.bench.Voltline;
 import io.surety.bench.mqtt.MqttSink;
 import io.surety.bench.mqtt.Payload;
-import io.surety.cli.local.ProcessCluster;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import io.surety.protocol.ReadingBatch;
@@ -40,12 +40,6 @@ class SecuredClusterTest {
     @AfterEach
     void stop() {
         processes.forEach(process -> process.destroyForcibly().onExit().join());
-    }
-
-    private ProcessBuilder surety(Path dir, String arguments) throws IOException {
-        List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
-        command.addAll(List.of(arguments.split(" ", -1)));
-        return new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
     }
 
     private Process start(ProcessBuilder builder) throws IOException {
@@ -102,9 +96,7 @@ class SecuredClusterTest {
     }
 
     private Process startNode(Path dir, int node) throws IOException {
-        String arguments = "node --id n" + node + " --dir n" + node + " --port " + (PORT + 10 * node);
-        return start(surety(dir, arguments + " --secrets s/nodes/127.0.0.1")
-                .redirectOutput(dir.resolve(node + ".log").toFile()));
+        return start(RealCluster.securedNode(dir, PORT, node));
     }
 
     private static void homesSendAgainAfterReconnecting(Path dir) throws Exception {

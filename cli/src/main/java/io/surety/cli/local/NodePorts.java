@@ -2,7 +2,7 @@ package io.surety.cli.local;
 
 import io.surety.api.NodeAddress;
 
-/** The four consecutive ports of a node. */
+/** The five consecutive ports of a node. */
 public record NodePorts(int http) {
     public static final int DEFAULT = 7400;
     public static final String LOOPBACK = "127.0.0.1";
@@ -23,6 +23,10 @@ public record NodePorts(int http) {
 
     public int mqtt() {
         return http + 3;
+    }
+
+    public int postgres() {
+        return http + 4;
     }
 
     public NodeAddress address(String id, String host, boolean tls) {

@@ -38,7 +38,7 @@ public final class Subscriptions {
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
     private final Map<Kind, TaskViews> shared = new HashMap<>();
 
-    private record Kind(long taskId, boolean readsRows, HashRange share) {}
+    private record Kind(long taskId, boolean readsRows, HashRange share, boolean background) {}
 
     public Subscriptions(NodeServices services) {
         this.services = services;
@@ -151,7 +151,8 @@ public final class Subscriptions {
                         || query.skipEmpty()
                         || !task.plan().gather().summaries().isEmpty());
         return shared.computeIfAbsent(
-                new Kind(task.id(), readsRows, query.share()),
-                _ -> new TaskViews(services, loopFor(readsRows), task.id(), query.share(), readsRows));
+                new Kind(task.id(), readsRows, query.share(), query.background()),
+                _ -> new TaskViews(
+                        services, loopFor(readsRows), task.id(), query.share(), readsRows, query.background()));
     }
 }

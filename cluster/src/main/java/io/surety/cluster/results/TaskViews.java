@@ -28,16 +28,24 @@ final class TaskViews {
     private final Work work;
     private final HashRange share;
     private final boolean readsRows;
+    private final boolean background;
     private final UnsentLines unsent;
     private final List<SharedView> views = new ArrayList<>();
     private int taskPriority;
 
-    TaskViews(NodeServices services, WorkerLoop loop, long taskId, HashRange share, boolean readsRows) {
+    TaskViews(
+            NodeServices services,
+            WorkerLoop loop,
+            long taskId,
+            HashRange share,
+            boolean readsRows,
+            boolean background) {
         this.services = services;
         this.loop = loop;
         this.work = new Work.Task(taskId);
         this.share = share;
         this.readsRows = readsRows;
+        this.background = background;
         this.unsent = new UnsentLines(services.links().platform(), loop);
     }
 
@@ -47,12 +55,12 @@ final class TaskViews {
 
     /** The way to the loop for a view or a subscriber. While that is back in the history, it goes after the live ones. */
     Loop loopFor(Recency recency) {
-        return loop.forWorkWhile(work, recency::isLive);
+        return background ? loop.history() : loop.forWorkWhile(work, recency::isLive);
     }
 
     /** Whether the loop has long been too busy with other work for this task's live results. Safe on any loop. */
     boolean isStarved() {
-        return loop.lagMs(work) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
+        return !background && loop.lagMs(work) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
     }
 
     UnsentLines unsent() {
@@ -103,7 +111,7 @@ final class TaskViews {
     }
 
     private int livePriority() {
-        return Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
+        return background ? Integer.MIN_VALUE : Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
     }
 
     private static boolean suits(SharedView view, Reader reader, ControlState.StartedTask task) {

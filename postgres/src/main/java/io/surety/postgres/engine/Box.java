@@ -1,0 +1,82 @@
+package io.surety.postgres.engine;
+
+import io.surety.postgres.link.Slice;
+import io.surety.postgres.link.TaskTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The rows between two inclusive window_ends that have these values, by column. A filter lets through some boxes at most. */
+record Box(long from, long until, Map<Integer, String> values) {
+    static final Box ALL = new Box(Slice.OLDEST, Long.MAX_VALUE, Map.of());
+
+    private static final long MAX_BOXES = 1024;
+
+    /** For each key the node goes through the results again, so with more it is cheaper to read all rows once. */
+    private static final int MAX_KEYS = 4;
+
+    /** At least the rows that are in both. */
+    static List<Box> both(List<Box> some, List<Box> others) {
+        if ((long) some.size() * others.size() > MAX_BOXES) {
+            return both(List.of(around(some)), List.of(around(others)));
+        }
+        return some.stream()
+                .flatMap(one -> others.stream().map(one::within))
+                .filter(box -> box.from <= box.until)
+                .toList();
+    }
+
+    private static Box around(List<Box> boxes) {
+        return new Box(
+                boxes.stream().mapToLong(Box::from).min().orElseThrow(),
+                boxes.stream().mapToLong(Box::until).max().orElseThrow(),
+                Map.of());
+    }
+
+    private Box within(Box other) {
+        Map<Integer, String> all = new HashMap<>(values);
+        all.putAll(other.values);
+        return new Box(Math.max(from, other.from), Math.min(until, other.until), all);
+    }
+
+    private List<String> key(TaskTable table, int length) {
+        return table.key().stream()
+                .limit(length)
+                .map(cell -> 1 + cell)
+                .takeWhile(values::containsKey)
+                .map(column -> values.getOrDefault(column, ""))
+                .toList();
+    }
+
+    /** Slices that have each row of the boxes once. */
+    static List<Slice> cover(List<Box> boxes, TaskTable table, long newest) {
+        int known = boxes.stream()
+                .mapToInt(box -> box.key(table, Integer.MAX_VALUE).size())
+                .min()
+                .orElse(0);
+        int length = IntStream.rangeClosed(0, known)
+                .filter(tried -> boxes.stream()
+                                .map(box -> box.key(table, tried))
+                                .distinct()
+                                .count()
+                        <= MAX_KEYS)
+                .max()
+                .orElseThrow();
+        Map<List<String>, List<Slice>> byKey = new LinkedHashMap<>();
+        for (Box box : boxes.stream()
+                .filter(box -> box.from <= newest)
+                .sorted(Comparator.comparingLong(Box::from))
+                .toList()) {
+            List<String> key = box.key(table, length);
+            List<Slice> slices = byKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            Slice next = new Slice(box.from, Math.min(box.until, newest), key);
+            Slice joined = !slices.isEmpty() && box.from <= slices.getLast().until() + 1 ? slices.removeLast() : next;
+            slices.add(new Slice(joined.from(), Math.max(joined.until(), next.until()), key));
+        }
+        return byKey.values().stream().flatMap(List::stream).toList();
+    }
+}

@@ -1,0 +1,112 @@
+package io.surety.postgres.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.postgres.link.ResultSource;
+import io.surety.postgres.link.Slice;
+import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.wire.SqlFailure;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one query reads. Each task ends for it at the result that was newest when it first looked. */
+public final class Reading implements AutoCloseable {
+    private final ResultSource source;
+    private final Map<String, Long> newest = new HashMap<>();
+    private final Map<String, List<Slice>> slices = new HashMap<>();
+    private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable SqlFailure stopped;
+
+    public Reading(ResultSource source) {
+        this.source = source;
+    }
+
+    List<TaskTable> tables() {
+        return source.tables();
+    }
+
+    private long newest(String task) {
+        return newest.computeIfAbsent(task, source::newest);
+    }
+
+    /** The window_end of a task's newest result, if that has any rows. */
+    OptionalLong newestWithRows(String task) {
+        long last = newest(task);
+        byte[] line = lines(task, last == ResultSource.NONE ? List.of() : List.of(new Slice(last, last, List.of())))
+                .get();
+        boolean hasRows = line.length > 0 && !new String(line, UTF_8).endsWith("\"rows\":[]}\n");
+        close();
+        return hasRows ? OptionalLong.of(last) : OptionalLong.empty();
+    }
+
+    /** Settles what every scan of a table reads, and refuses a range that is no longer retained. */
+    void want(TaskTable table, List<Box> boxes) {
+        long last = newest(table.name());
+        // With no start, a range is of whatever is retained, so long as its end is.
+        boxes.stream()
+                .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
+                .filter(needed -> needed < last)
+                .min()
+                .ifPresent(needed -> source.requireRetained(table.name(), needed));
+        slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
+    }
+
+    Supplier<byte[]> lines(String task) {
+        return lines(task, Objects.requireNonNull(slices.get(task), "the plan did not show this scan"));
+    }
+
+    private Supplier<byte[]> lines(String task, List<Slice> wanted) {
+        Iterator<Slice> rest = wanted.iterator();
+        return new Supplier<>() {
+            private ResultSource.@Nullable Lines current;
+
+            @Override
+            public byte[] get() {
+                while (current != null || rest.hasNext()) {
+                    ResultSource.Lines lines = current == null ? source.read(task, rest.next()) : current;
+                    current = lines;
+                    open.add(lines);
+                    requireGoing();
+                    byte[] piece = lines.next();
+                    if (piece.length > 0) {
+                        return piece;
+                    }
+                    lines.close();
+                    open.remove(lines);
+                    current = null;
+                }
+                return new byte[0];
+            }
+        };
+    }
+
+    /** Any thread may call it. The first cause stands. */
+    public synchronized void stop(SqlFailure cause) {
+        stopped = Objects.requireNonNullElse(stopped, cause);
+        close();
+    }
+
+    public boolean isStopped() {
+        return stopped != null;
+    }
+
+    public void requireGoing() {
+        SqlFailure cause = stopped;
+        if (cause != null) {
+            throw cause;
+        }
+    }
+
+    @Override
+    public void close() {
+        open.forEach(ResultSource.Lines::close);
+    }
+}

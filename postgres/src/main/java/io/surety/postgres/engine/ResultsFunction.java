@@ -1,0 +1,64 @@
+package io.surety.postgres.engine;
+
+import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.wire.SqlFailure;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.duckdb.DuckDBDataChunkWriter;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBTableFunction;
+import org.duckdb.DuckDBTableFunctionBindInfo;
+import org.duckdb.DuckDBTableFunctionCallInfo;
+import org.duckdb.DuckDBTableFunctionInitInfo;
+
+/** The table function behind each task's view. DuckDB tells it the columns that are needed, but not the filters. */
+record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
+        implements DuckDBTableFunction<TaskTable, Scan, Object> {
+    static final String NAME = "pg_task_results";
+
+    void register(Connection connection) throws SQLException {
+        try (var builder = DuckDBFunctions.tableFunction()) {
+            builder.withName(NAME)
+                    .withParameter(String.class)
+                    .withProjectionPushdown()
+                    .withFunction(this)
+                    .register(connection);
+        }
+        // The driver would keep a note of it for good.
+        DuckDBDriver.clearFunctionsRegistry();
+    }
+
+    @Override
+    public TaskTable bind(DuckDBTableFunctionBindInfo call) throws SQLException {
+        TaskTable table = catalog.table(call.getParameter(0).getString()).orElseThrow();
+        for (TableColumn column : TableColumn.of(table)) {
+            column.declare(call);
+        }
+        return table;
+    }
+
+    @Override
+    public Scan init(DuckDBTableFunctionInitInfo call) {
+        TaskTable table = call.getBindData();
+        List<TableColumn> all = TableColumn.of(table);
+        List<TableColumn> wanted = LongStream.range(0, call.getColumnCount())
+                .mapToObj(place -> all.get((int) call.getColumnIndex(place)))
+                .toList();
+        return new Scan(table, wanted, reading.get().lines(table.name()));
+    }
+
+    @Override
+    public long apply(DuckDBTableFunctionCallInfo call, DuckDBDataChunkWriter chunk) {
+        try {
+            return call.<Scan>getInitData().fill(chunk);
+        } catch (SqlFailure failure) {
+            // Only its text would survive the way through DuckDB.
+            reading.get().stop(failure);
+            throw failure;
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.surety.postgres.engine;
+
+import io.surety.postgres.wire.SqlFailure;
+import io.surety.postgres.wire.SqlState;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** An empty DuckDB in memory, which can reach no file, network or extension. It runs on its caller's thread alone. */
+final class Sandbox implements AutoCloseable {
+    static final int MEMORY_MIB = 256;
+
+    /** Others read DuckDB's own state, or change it. */
+    private static final Set<String> TABLE_FUNCTIONS = Set.of("generate_series", "range", "unnest", "pg_get_keywords");
+
+    private final Connection connection;
+    private volatile @Nullable Statement running;
+
+    /** What is done with a prepared statement. */
+    interface Use<T> {
+        T of(PreparedStatement statement) throws SQLException;
+    }
+
+    Sandbox() throws SQLException {
+        Properties options = new Properties();
+        options.putAll(Map.of(
+                "threads",
+                "1",
+                "memory_limit",
+                MEMORY_MIB + "MiB",
+                "autoinstall_known_extensions",
+                "false",
+                "autoload_known_extensions",
+                "false"));
+        connection = new DuckDBDriver().connect("jdbc:duckdb:", options);
+        execute("""
+                SET temp_directory = '';
+                SET enable_external_access = false;
+                SET integer_division = true;
+                SET default_null_order = 'nulls_last_on_asc_first_on_desc';
+                -- The first hides an IN's keys in a join, the second scans twice, and with the third some plans cannot be shown.
+                SET disabled_optimizers = 'in_clause,window_self_join,column_lifetime';
+                CREATE SCHEMA public;
+                SET search_path = 'main,public';
+                SET allowed_configs = ['TimeZone'];
+                SET lock_configuration = true
+                """);
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    /** Not for a client's SQL. */
+    void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    <T> T prepared(String sql, Use<T> use) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            running = statement;
+            return use.of(statement);
+        } finally {
+            running = null;
+        }
+    }
+
+    /** Goes by DuckDB's own parser, so no spelling can mean one thing here and another when it runs. */
+    void requireOnlyReads(String sql) throws SQLException {
+        JsonNode statements = serialized("json_serialize_sql(?::text)", sql).path("statements");
+        if (statements.size() != 1) {
+            throw Database.readOnly();
+        }
+        requireKnownTables(statements);
+    }
+
+    private static void requireKnownTables(JsonNode node) {
+        if (node.path("type").asString("").equals("TABLE_FUNCTION")) {
+            String name = node.at("/function/function_name").asString("");
+            if (!TABLE_FUNCTIONS.contains(name)) {
+                throw SqlState.FORBIDDEN.because("only tasks' results can be read, and not " + name + "()");
+            }
+        }
+        node.forEach(Sandbox::requireKnownTables);
+    }
+
+    JsonNode plans(String sql) throws SQLException {
+        return serialized("json_serialize_plan(?::text, optimize := true)", sql).path("plans");
+    }
+
+    private JsonNode serialized(String call, String sql) throws SQLException {
+        JsonNode tree = prepared("SELECT " + call, statement -> {
+            statement.setString(1, sql);
+            try (ResultSet row = statement.executeQuery()) {
+                row.next();
+                return Scan.READER.readTree(row.getString(1));
+            }
+        });
+        if (tree.path("error").asBoolean(false)) {
+            String message = tree.path("error_message").asString("");
+            throw message.startsWith("Only SELECT")
+                    ? Database.readOnly()
+                    : explain(tree.path("error_type").asString(""), message);
+        }
+        return tree;
+    }
+
+    static SqlFailure explain(SQLException failure) {
+        String message = String.valueOf(failure.getMessage());
+        // The driver may put a line of its own first.
+        Matcher parts =
+                Pattern.compile("(?s)(?:.*\nError: )?([\\w ]+) Error: (.*)").matcher(message);
+        return parts.matches() ? explain(parts.group(1), parts.group(2)) : explain("", message);
+    }
+
+    private static SqlFailure explain(String kind, String message) {
+        return switch (kind.toLowerCase(Locale.ROOT)) {
+            case "parser" -> SqlState.SYNTAX.because(message);
+            case "catalog" -> (message.startsWith("Table") ? SqlState.NO_TABLE : SqlState.BAD_QUERY).because(message);
+            case "internal", "fatal" -> SqlState.INTERNAL.because(message);
+            case "binder" -> SqlState.BAD_QUERY.because(message);
+            case "permission" -> SqlState.FORBIDDEN.because("only tasks' results can be read");
+            case "not implemented" -> SqlState.NOT_SUPPORTED.because(message);
+            case "out of memory" ->
+                SqlState.OUT_OF_MEMORY.because(
+                        "a query may use " + MEMORY_MIB + " MiB: ask for fewer slides, keys or groups");
+            default -> SqlState.BAD_DATA.because(message);
+        };
+    }
+
+    /** Any thread may call it. It does nothing to a statement that has yet to start. */
+    void interrupt() {
+        Statement statement = running;
+        try {
+            if (statement != null) {
+                statement.cancel();
+            }
+        } catch (SQLException _) {
+            // It has just ended.
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** Answers SQL over results, with DuckDB. */
+package io.surety.postgres.engine;

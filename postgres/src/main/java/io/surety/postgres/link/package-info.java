@@ -1,0 +1,2 @@
+/** How the query process reads a node's results. */
+package io.surety.postgres.link;

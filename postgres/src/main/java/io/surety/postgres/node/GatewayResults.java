@@ -1,0 +1,134 @@
+package io.surety.postgres.node;
+
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
+import io.surety.postgres.link.ResultSource;
+import io.surety.postgres.link.Slice;
+import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.wire.SqlState;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import io.surety.server.request.Failures;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Reads results as any subscriber does, and so under the same limits. */
+record GatewayResults(Gateway gateway) implements ResultSource {
+    private static final long PATIENCE_SECONDS = 30;
+
+    @Override
+    public List<TaskTable> tables() {
+        return told(() -> await(gateway.manifest())).tasks().stream()
+                .map(task -> TaskTable.of(task.name(), task.plan()))
+                .toList();
+    }
+
+    @Override
+    public long newest(String task) {
+        JsonNode from = startOf(task, null);
+        return from.isNumber() ? from.longValue() : NONE;
+    }
+
+    @Override
+    public void requireRetained(String task, long from) {
+        var _ = startOf(task, from);
+    }
+
+    /** Where a subscription would start. This one ends before any result, so none is read. */
+    private JsonNode startOf(String task, @Nullable Long from) {
+        ResultQuery query = new ResultQuery(
+                from,
+                Long.MIN_VALUE,
+                ResultQuery.Rows.NONE,
+                1,
+                1,
+                List.of(),
+                false,
+                HashRange.ALL,
+                new ResultQuery.Tracking(gateway.clusterId(), null, true));
+        Subscription subscription = told(() -> await(gateway.subscribe(task, query)));
+        try {
+            return Json.MAPPER.readTree(told(() -> await(subscription.next()))).path("from");
+        } finally {
+            subscription.close();
+        }
+    }
+
+    @Override
+    public Lines read(String task, Slice slice) {
+        return new Lines() {
+            private volatile @Nullable Subscription subscription;
+
+            @Override
+            public byte[] next() {
+                Subscription begun = subscription;
+                return told(() -> begun == null ? begin() : await(begun.next()));
+            }
+
+            /** The oldest result may be dropped at any moment until it has been read. */
+            private byte[] begin() {
+                for (long from = slice.from(); ; ) {
+                    try {
+                        ResultQuery query = new ResultQuery(
+                                from, slice.until(), ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, slice.key(), true);
+                        Subscription begun = await(gateway.subscribe(task, query.inBackground()));
+                        subscription = begun;
+                        return await(begun.next());
+                    } catch (ResultsGoneException gone) {
+                        close();
+                        if (slice.from() != Slice.OLDEST || gone.oldest() <= from || gone.oldest() > slice.until()) {
+                            throw gone;
+                        }
+                        from = gone.oldest();
+                    }
+                }
+            }
+
+            @Override
+            public void close() {
+                Optional.ofNullable(subscription).ifPresent(Subscription::close);
+            }
+        };
+    }
+
+    private static <T> T await(CompletableFuture<T> reply) {
+        try {
+            return reply.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw Failures.explain(Objects.requireNonNullElse(e.getCause(), e));
+        } catch (InterruptedException | TimeoutException _) {
+            throw SuretyException.unavailable("this node did not read the results in time; try another");
+        }
+    }
+
+    /** Puts a failure in a client's terms. */
+    private static <T> T told(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (ResultsGoneException gone) {
+            throw SqlState.GONE.because("results before " + Instant.ofEpochSecond(gone.oldest())
+                    + " are no longer retained: ask for a later window_end. A longer retain keeps more from now on");
+        } catch (SuretyException failure) {
+            SqlState state = switch (failure.code()) {
+                case NOT_FOUND -> SqlState.NO_TABLE;
+                case GONE -> SqlState.GONE;
+                case QUERY_FAILED, BAD_REQUEST -> SqlState.BAD_DATA;
+                case OVERLOADED, UNAVAILABLE -> SqlState.UNAVAILABLE;
+                default -> SqlState.INTERNAL;
+            };
+            throw state.because(failure.detail());
+        }
+    }
+}

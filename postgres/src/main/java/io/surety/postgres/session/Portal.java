@@ -1,0 +1,95 @@
+package io.surety.postgres.session;
+
+import io.surety.postgres.engine.Database;
+import io.surety.postgres.engine.SqlText;
+import io.surety.postgres.wire.Cells;
+import io.surety.postgres.wire.Field;
+import io.surety.postgres.wire.Outgoing;
+import io.surety.postgres.wire.PgType;
+import io.surety.postgres.wire.Request;
+import io.surety.postgres.wire.SqlState;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that is ready to run, and then its answer. That is made whole before any of it is sent, so an error never
+ * follows some rows, and a slow reader holds no turn.
+ */
+final class Portal {
+    final SqlText text;
+    private final Request.Formats formats;
+    private final @Nullable List<Field> promised;
+    private final Queue<byte[]> rows = new ArrayDeque<>();
+    private List<Field> fields = List.of();
+    private boolean answered;
+
+    /** {@code promised} are the columns that the client was told of, if any. */
+    Portal(SqlText text, Request.Formats formats, @Nullable List<Field> promised) {
+        this.text = text;
+        this.formats = formats;
+        this.promised = promised;
+    }
+
+    /** Runs it, if it is a query that has not run. */
+    void answer(Queries queries, ZoneId zone, IntConsumer charge) {
+        if (answered || !Commands.isQuery(text)) {
+            return;
+        }
+        answered = queries.run((database, reading) -> {
+            database.run(text, new Database.Rows() {
+                @Override
+                public void begin(List<Field> actual) {
+                    if (promised != null && !typesOf(promised).equals(typesOf(actual))) {
+                        throw SqlState.NOT_SUPPORTED.because("cached plan must not change result type");
+                    }
+                    fields = actual;
+                }
+
+                @Override
+                public void add(@Nullable Object[] row) {
+                    reading.requireGoing();
+                    byte[] message = encode(row, zone);
+                    // With its array's header and its place in the queue.
+                    charge.accept(message.length + 32);
+                    rows.add(message);
+                }
+            });
+            return true;
+        });
+    }
+
+    private static List<PgType> typesOf(List<Field> columns) {
+        return columns.stream().map(Field::type).toList();
+    }
+
+    private byte[] encode(@Nullable Object[] row, ZoneId zone) {
+        Outgoing message = new Outgoing('D').int16(row.length);
+        for (int index = 0; index < row.length; index++) {
+            Object value = row[index];
+            message.value(
+                    value == null
+                            ? null
+                            : Cells.encode(value, fields.get(index).type(), formats.isBinary(index), zone));
+        }
+        return message.toBytes();
+    }
+
+    Outgoing describe() {
+        return Field.describe(fields, formats);
+    }
+
+    /** Sends so many rows, or with 0 all, and returns the message that follows them. */
+    Outgoing send(int maxRows, OutputStream out) throws IOException {
+        int sent = 0;
+        for (; !rows.isEmpty() && (maxRows <= 0 || sent < maxRows); sent++) {
+            out.write(rows.remove());
+        }
+        return rows.isEmpty() ? new Outgoing('C').text("SELECT " + sent) : new Outgoing('s');
+    }
+}

@@ -1,0 +1,2 @@
+/** The query process, and its conversations with clients. */
+package io.surety.postgres.session;

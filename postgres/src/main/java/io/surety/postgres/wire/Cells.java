@@ -1,0 +1,114 @@
+package io.surety.postgres.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes an answer's values, in either format. */
+public final class Cells {
+    private static final DateTimeFormatter LOCAL = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendLiteral(' ')
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
+            .append(LOCAL)
+            .appendOffset("+HH:mm:ss", "+00")
+            .toFormatter(Locale.ROOT);
+    private static final Pattern INTERVAL = Pattern.compile(
+            "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?(?:(-?)(\\d+):(\\d+):([\\d.]+))?");
+
+    private Cells() {}
+
+    public static byte[] encode(Object value, PgType type, boolean binary, ZoneId zone) {
+        if (!binary) {
+            String text = text(value, zone);
+            return (type == PgType.INTERVAL ? text.replace("month", "mon") : text).getBytes(UTF_8);
+        }
+        return switch (type) {
+            case BOOL -> whole(type, value.equals(true) ? 1 : 0);
+            case INT2, INT4, INT8, OID -> whole(type, ((Number) value).longValue());
+            case FLOAT4 -> whole(type, Float.floatToIntBits(((Number) value).floatValue()));
+            case FLOAT8 -> whole(type, Double.doubleToLongBits(((Number) value).doubleValue()));
+            case NUMERIC -> Numerics.encode(new BigDecimal(value.toString()));
+            case TEXT, VARCHAR -> text(value, zone).getBytes(UTF_8);
+            case DATE -> whole(type, ChronoUnit.DAYS.between(PgType.EPOCH.toLocalDate(), (LocalDate) value));
+            case TIME -> whole(type, ((LocalTime) value).toNanoOfDay() / 1000);
+            case TIMESTAMP -> whole(type, ChronoUnit.MICROS.between(PgType.EPOCH, (LocalDateTime) value));
+            case TIMESTAMPTZ ->
+                whole(type, ChronoUnit.MICROS.between(PgType.EPOCH.atOffset(ZoneOffset.UTC), (OffsetDateTime) value));
+            case INTERVAL -> interval(value.toString());
+        };
+    }
+
+    private static byte[] whole(PgType type, long value) {
+        return Arrays.copyOfRange(
+                ByteBuffer.allocate(Long.BYTES).putLong(value).array(), Long.BYTES - type.bytes, Long.BYTES);
+    }
+
+    private static String text(Object value, ZoneId zone) {
+        return switch (value) {
+            case Boolean truth -> truth ? "t" : "f";
+            case BigDecimal decimal -> decimal.toPlainString();
+            case Double _, Float _ -> floating((Number) value);
+            case OffsetDateTime time -> ZONED.format(time.atZoneSameInstant(zone));
+            case LocalDateTime time -> LOCAL.format(time);
+            case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+            case Object[] items ->
+                Stream.of(items)
+                        .map(item -> item == null ? "NULL" : element(text(item, zone)))
+                        .collect(Collectors.joining(",", "{", "}"));
+            default -> value.toString();
+        };
+    }
+
+    private static String element(String text) {
+        return text.matches("(?i)(?!null$)[\\w.-]+")
+                ? text
+                : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    }
+
+    private static String floating(Number number) {
+        double size = Math.abs(number.doubleValue());
+        return size == 0 || (size >= 1e-4 && size < 1e15)
+                ? new BigDecimal(number.toString()).stripTrailingZeros().toPlainString()
+                : number.toString().replace('E', 'e');
+    }
+
+    /** DuckDB's driver gives an interval only as text. */
+    private static byte[] interval(String text) {
+        Matcher parts = INTERVAL.matcher(text);
+        if (!parts.matches()) {
+            throw SqlState.NOT_SUPPORTED.because("the interval " + text + " can be sent only as text");
+        }
+        int[] counts = IntStream.of(1, 2, 3)
+                .map(group -> Integer.parseInt(Objects.requireNonNullElse(parts.group(group), "0")))
+                .toArray();
+        Duration time = parts.group(4) == null ? Duration.ZERO : Duration.parse(parts.replaceFirst("$4PT$5H$6M$7S"));
+        return ByteBuffer.allocate(PgType.INTERVAL.bytes)
+                .putLong(TimeUnit.MICROSECONDS.convert(time))
+                .putInt(counts[2])
+                .putInt(12 * counts[0] + counts[1])
+                .array();
+    }
+}

@@ -1,0 +1,39 @@
+package io.surety.postgres.wire;
+
+/** An error that a client is told of. */
+public final class SqlFailure extends RuntimeException {
+    private final SqlState state;
+
+    SqlFailure(SqlState state, String message) {
+        super(message);
+        this.state = state;
+    }
+
+    public SqlState state() {
+        return state;
+    }
+
+    public String detail() {
+        return String.valueOf(getMessage());
+    }
+
+    /** The session goes on after it. */
+    public byte[] asError() {
+        return encode("ERROR");
+    }
+
+    /** The connection is closed after it. */
+    public byte[] asFatal() {
+        return encode("FATAL");
+    }
+
+    private byte[] encode(String severity) {
+        return new Outgoing('E')
+                .text("S" + severity)
+                .text("V" + severity)
+                .text("C" + state.code)
+                .text("M" + detail())
+                .int8(0)
+                .toBytes();
+    }
+}

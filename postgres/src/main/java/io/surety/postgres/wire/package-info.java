@@ -1,0 +1,2 @@
+/** The messages and values of PostgreSQL's protocol. */
+package io.surety.postgres.wire;

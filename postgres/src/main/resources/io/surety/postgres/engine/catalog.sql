@@ -1,0 +1,92 @@
+-- As much of PostgreSQL's catalog as its clients need to list tasks and columns.
+-- Catalog.java defines pg_task_columns, pg_known_types, pg_settings and current_setting.
+
+CREATE TYPE name AS text;
+CREATE TYPE regclass AS text;
+CREATE TYPE regtype AS text;
+CREATE TYPE regproc AS text;
+CREATE TYPE regnamespace AS text;
+
+CREATE MACRO version() AS 'PostgreSQL ' || current_setting('server_version') || ' (Surety)';
+CREATE MACRO current_database() AS current_setting('database');
+CREATE MACRO "current_catalog"() AS current_setting('database');
+CREATE MACRO "current_user"() AS current_setting('session_authorization');
+CREATE MACRO "session_user"() AS current_setting('session_authorization');
+CREATE MACRO "user"() AS current_setting('session_authorization');
+CREATE MACRO "current_schema"() AS 'public';
+CREATE MACRO current_schemas(hidden) AS if(hidden, ['pg_catalog', 'public'], ['public']);
+
+CREATE VIEW pg_namespace(oid, nspname, nspowner) AS VALUES (11, 'pg_catalog', 10), (2200, 'public', 10);
+CREATE VIEW pg_roles AS SELECT 10 AS oid, 'surety' AS rolname;
+CREATE VIEW pg_am AS SELECT 2 AS oid, 'heap' AS amname;
+CREATE VIEW pg_database AS
+  SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
+    true AS datallowconn, false AS datistemplate, NULL::text[] AS datacl;
+CREATE VIEW pg_type AS
+  SELECT oid, typname, typarray, typlen, 11 AS typnamespace, 'b' AS typtype, 0 AS typbasetype, -1 AS typtypmod, 0 AS typelem,
+    0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim, typname || 'in' AS typinput, NULL::text AS typdefault
+  FROM pg_known_types;
+CREATE VIEW pg_class AS
+  SELECT DISTINCT task_oid AS oid, task AS relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 2 AS relam,
+    0 AS relchecks, false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
+    false AS relforcerowsecurity, false AS relispartition, 0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid,
+    'p' AS relpersistence, 'd' AS relreplident, NULL::text[] AS reloptions, NULL::text AS relpartbound
+  FROM pg_task_columns;
+CREATE VIEW pg_attribute AS
+  SELECT task_oid AS attrelid, name AS attname, place AS attnum, type_oid AS atttypid, typlen AS attlen,
+    if(digits > 0, digits * 65536 + scale + 4, -1) AS atttypmod, place = 1 AS attnotnull, false AS atthasdef,
+    false AS attisdropped, 0 AS attcollation, '' AS attidentity, '' AS attgenerated, 'p' AS attstorage,
+    '' AS attcompression, -1 AS attstattarget
+  FROM pg_task_columns JOIN pg_known_types ON oid = type_oid;
+CREATE VIEW pg_tables AS SELECT 'public' AS schemaname, relname AS tablename, 'surety' AS tableowner FROM pg_class;
+
+-- information_schema
+CREATE VIEW pg_standard_schemata AS SELECT current_database() AS catalog_name, nspname AS schema_name FROM pg_namespace;
+CREATE VIEW pg_standard_tables AS
+  SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name, 'BASE TABLE' AS table_type FROM pg_class;
+CREATE VIEW pg_standard_views AS FROM pg_standard_tables LIMIT 0;
+CREATE VIEW pg_standard_columns AS
+  SELECT current_database() AS table_catalog, 'public' AS table_schema, task AS table_name, name AS column_name,
+    place AS ordinal_position, NULL::text AS column_default, if(place = 1, 'NO', 'YES') AS is_nullable, sql_name AS data_type,
+    NULL::int AS character_maximum_length, nullif(digits, 0) AS numeric_precision, if(digits > 0, scale, NULL) AS numeric_scale,
+    typname AS udt_name
+  FROM pg_task_columns JOIN pg_known_types ON oid = type_oid ORDER BY task, place;
+
+-- What a task never has.
+CREATE VIEW pg_extension AS SELECT '' AS extname, '' AS extversion LIMIT 0;
+CREATE VIEW pg_views AS SELECT '' AS schemaname, '' AS viewname LIMIT 0;
+CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description LIMIT 0;
+CREATE VIEW pg_attrdef AS SELECT 0 AS adrelid, 0 AS adnum, '' AS adbin LIMIT 0;
+CREATE VIEW pg_collation AS SELECT 0 AS oid, '' AS collname LIMIT 0;
+CREATE VIEW pg_inherits AS SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending LIMIT 0;
+CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname, false AS puballtables LIMIT 0;
+CREATE VIEW pg_publication_rel AS SELECT 0 AS prpubid, 0 AS prrelid LIMIT 0;
+CREATE VIEW pg_policy AS
+  SELECT '' AS polname, 0 AS polrelid, false AS polpermissive, [0] AS polroles, '' AS polqual, '' AS polwithcheck, '' AS polcmd LIMIT 0;
+CREATE VIEW pg_statistic_ext AS
+  SELECT 0 AS oid, 0 AS stxrelid, 0 AS stxnamespace, '' AS stxname, [''] AS stxkind, 0 AS stxstattarget LIMIT 0;
+
+CREATE MACRO to_regclass(wanted) AS (SELECT k.oid FROM pg_class k WHERE wanted IN (k.relname, 'public.' || k.relname));
+CREATE MACRO to_regtype(wanted) AS (SELECT k.oid FROM pg_known_types k WHERE wanted IN (k.typname, k.sql_name));
+CREATE MACRO format_type(wanted, modifier) AS
+  (SELECT k.spelled FROM (SELECT oid AS known, sql_name AS spelled FROM pg_known_types) k WHERE k.known = wanted)
+    || if(modifier > 0, '(' || (modifier - 4) // 65536 || ',' || (modifier - 4) % 65536 || ')', '');
+CREATE MACRO pg_get_userbyid(id) AS 'surety';
+CREATE MACRO pg_encoding_to_char(id) AS 'UTF8';
+CREATE MACRO pg_get_expr(tree, id) AS tree, (tree, id, pretty) AS tree;
+CREATE MACRO pg_get_statisticsobjdef_columns(id) AS NULL::text;
+CREATE MACRO pg_relation_is_publishable(id) AS false;
+CREATE MACRO pg_partition_ancestors(id) AS NULL::int;
+CREATE MACRO pg_table_size(id) AS NULL::bigint;
+CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
+
+-- Functions that DuckDB lacks.
+CREATE MACRO quote_ident(word) AS if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
+CREATE MACRO array_lower(items, dimension) AS if(len(items) > 0, 1, NULL);
+CREATE MACRO array_upper(items, dimension) AS nullif(len(items), 0);
+CREATE MACRO date_bin(width, moment, origin) AS
+  to_timestamp(floor((epoch(moment) - epoch(origin::timestamptz)) / epoch(width::interval)) * epoch(width::interval) + epoch(origin::timestamptz));
+
+-- For Dialect.java.
+CREATE MACRO pg_anywhere(pattern) AS '(?s).*(?:' || pattern || ').*';
+CREATE MACRO pg_anywhere_in_any_case(pattern) AS '(?i)' || pg_anywhere(pattern);

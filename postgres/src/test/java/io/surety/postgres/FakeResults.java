@@ -1,0 +1,96 @@
+package io.surety.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.postgres.link.ResultSource;
+import io.surety.postgres.link.Slice;
+import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.wire.SqlState;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A hundred results of ten homes, of which the first ten are dropped. A home's load is its number, plus the second in thousandths. */
+final class FakeResults implements ResultSource {
+    /** 2027-01-15T08:00:00Z. */
+    static final long START = 1_800_000_000;
+
+    static final long OLDEST = START + 10;
+    static final long NEWEST = START + 99;
+    static final TaskTable LOADS = new TaskTable(
+            "loads",
+            List.of(
+                    new Column("home", ColumnType.BIGINT),
+                    new Column("name", ColumnType.VARCHAR),
+                    new Column("load", ColumnType.decimal(9, 3)),
+                    new Column("share", ColumnType.DOUBLE),
+                    new Column("odd", ColumnType.BOOLEAN),
+                    new Column("seen", ColumnType.TIMESTAMP)),
+            List.of(0, 1));
+
+    /** Its results never come. */
+    static final TaskTable STUCK = new TaskTable("stuck", List.of(), List.of());
+
+    final List<TaskTable> tables = new CopyOnWriteArrayList<>(List.of(LOADS, STUCK));
+    final List<String> reads = new CopyOnWriteArrayList<>();
+    final Semaphore stuckReads = new Semaphore(0);
+
+    @Override
+    public List<TaskTable> tables() {
+        return List.copyOf(tables);
+    }
+
+    @Override
+    public long newest(String task) {
+        return NEWEST;
+    }
+
+    @Override
+    public void requireRetained(String task, long from) {
+        if (from < OLDEST) {
+            throw SqlState.GONE.because("no longer retained");
+        }
+    }
+
+    @Override
+    public Lines read(String task, Slice slice) {
+        long from = Math.max(slice.from(), OLDEST);
+        reads.add((from - START) + "-" + (slice.until() - START)
+                + slice.key().stream().map(part -> "/" + part).collect(Collectors.joining()));
+        Iterator<Long> slides = LongStream.rangeClosed(from, slice.until()).iterator();
+        return new Lines() {
+            @Override
+            public byte[] next() {
+                if (task.equals(STUCK.name())) {
+                    stuckReads.release();
+                    new Semaphore(0).acquireUninterruptibly();
+                }
+                return slides.hasNext() ? line(slides.next(), slice.key()).getBytes(UTF_8) : new byte[0];
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private static String line(long slide, List<String> key) {
+        String rows = IntStream.range(0, 10)
+                .filter(home -> List.of("" + home, "it's " + home)
+                        .subList(0, key.size())
+                        .equals(key))
+                .mapToObj(home -> "[%d,\"it's %d\",%d.%03d,%s,%b,%d.25]"
+                        .formatted(
+                                home, home, home, slide - START, home == 0 ? "null" : "0.5", home % 2 == 1, slide - 1))
+                .collect(Collectors.joining(","));
+        return """
+                {"task":"loads","window_end":%d,"quality":{"level":"exact","rank_error":0,"coverage":1%s},"globals":{},\
+                "columns":["home","name","load","share","odd","seen"],"rows":[%s]}
+                """.formatted(slide, slide == NEWEST ? ",\"gap\":[1,2]" : "", rows);
+    }
+}
