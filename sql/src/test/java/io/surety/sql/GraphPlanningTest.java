@@ -77,6 +77,8 @@ class GraphPlanningTest {
             SELECT ARG_MAX(plug, load) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | column 22: the second argument of ARG_MAX must be the time column
             SELECT ARG_MAX(load > 1, ts) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | takes a number or a timestamp
             SELECT INCREASE(load) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | write INCREASE(x, INTERVAL
+            SELECT INTEGRAL() FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | write INTEGRAL(x, INTERVAL
+            SELECT MEDIAN() FROM $R GROUP BY window_end | {ceiling: 9s} | MEDIAN takes one argument
             SELECT INCREASE(load, 60) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | a constant such as INTERVAL
             SELECT INCREASE(ts, INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | a number is needed
             SELECT INCREASE(DISTINCT load, INTERVAL '1' MINUTE) FROM $R GROUP BY window_end, home, plug | {ceiling: 9s} | DISTINCT is supported only in COUNT

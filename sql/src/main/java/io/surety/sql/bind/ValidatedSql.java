@@ -24,6 +24,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlBasicAggFunction;
@@ -69,7 +70,7 @@ final class ValidatedSql {
                     .filter(name -> SqlStdOperatorTable.instance().getOperatorList().stream()
                             .noneMatch(standard -> standard.getName().equals(name)))
                     .map(name -> SqlBasicAggFunction.create(
-                            name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.VARIADIC))
+                            name, SqlKind.OTHER_FUNCTION, ValidatedSql::typeOfAggregate, OperandTypes.VARIADIC))
                     .toList()));
 
     private final SqlValidator validator;
@@ -148,6 +149,12 @@ final class ValidatedSql {
                 return isColumn ? name : validator.expandOrderExpr(select, name);
             }
         }));
+    }
+
+    /** The number of arguments is left to {@link AggregateCall}, which can say what to write. */
+    private static @Nullable RelDataType typeOfAggregate(SqlOperatorBinding call) {
+        return (call.getOperandCount() == 0 ? ReturnTypes.BIGINT : ReturnTypes.ARG0_FORCE_NULLABLE)
+                .inferReturnType(call);
     }
 
     private static SqlNode parse(String sql) {
