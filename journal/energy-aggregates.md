@@ -80,6 +80,7 @@ The main job gains one test of an empty list for each tile, and another for each
 
 `reference.Series` works each answer out from a key's whole history. `KeyedOperatorsTest` compares random plans with it through restarts, checkpoints, holes and recycled ids. `EnergyTest` does so on
 a simulated cluster, through faults, a split, a restore and a hold, with joins, a shuffle and tasks over tasks. Its interval is longer than retention's spare minute, or it could not notice missing history.
+With the interval left out of the history, both of its default seeds fail. Unchanged, 25 seeds of it and 1,000 random plans passed.
 
 Three real nodes took 492,091 readings of 1,500 meters, with resets, sequences and gaps of just the interval. One node was killed, and a task was added late.
 All 235,476 rows equalled those of a separate brute force.
