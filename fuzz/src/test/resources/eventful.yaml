@@ -6,6 +6,7 @@ streams:
     lateness: 1s
     outage: {below: 0.95, lateness: 15m, keys: silent}
     max_rate: 40
+    retain: 2d
     partitions: 1
 tables:
   homes:
@@ -37,3 +38,5 @@ tasks:
       SELECT home, MIN(n) AS least
       FROM HOP(TABLE above, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND) GROUP BY window_end, home
     contract: {ceiling: 4s, fallback: {inherit: true}}
+webhooks:
+  alerts: {task: above, receiver: pager}

@@ -17,8 +17,10 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
+import io.surety.sql.ManifestCompiler;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContentTarget {
     private static final int SLIDES = 3;
+    private static final Manifest TASKS = Specimen.MANIFEST.with(
+            ManifestCompiler.compile(ManifestTarget.task(ManifestTarget.SERIES), Specimen.MANIFEST));
 
     private final SingleMachine machine = new SingleMachine(1);
     private final Decoders decoders = new Decoders(RuntimeException.class);
@@ -47,6 +51,7 @@ final class ContentTarget {
         ContentTarget target = new ContentTarget();
         target.addPartition(Specimen.READINGS, "outliers", second -> Specimen.readings(second, 150 * (int) second));
         target.addPartition(Specimen.REQUESTS, "services", second -> Specimen.requests(second, 20));
+        target.addPartition(Specimen.READINGS, "extra", second -> Specimen.readings(second, 12));
         target.addCounts();
         byte[] head = new Snapshot(new Position(1, 2), Members.founders(List.of("a", "b")), new byte[5]).head();
         return target.decoders
@@ -68,7 +73,7 @@ final class ContentTarget {
                 List.of(Objects.requireNonNull(log.get(2)), Objects.requireNonNull(log.get(3))),
                 bytes -> readBlock(schema, bytes));
 
-        QueryPlan plan = Specimen.MANIFEST.tasks().stream()
+        QueryPlan plan = TASKS.tasks().stream()
                 .filter(each -> each.name().equals(task))
                 .findFirst()
                 .orElseThrow()

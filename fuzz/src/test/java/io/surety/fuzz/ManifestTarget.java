@@ -14,11 +14,14 @@ import java.util.stream.Stream;
 
 /** Manifests and their SQL. What is accepted must survive being shown and applied again. */
 final class ManifestTarget {
+    static final String SERIES =
+            "SELECT home, plug, INTEGRAL(load, INTERVAL '5' SECOND) AS e, INCREASE(load, INTERVAL '5' SECOND) AS i, ARG_MAX(load, ts) AS l FROM @ GROUP BY window_end, home, plug";
     static final List<String> QUERIES = List.of(
             "SELECT home, AVG(load * 2 - 1) AS a, MAX(CASE WHEN load > 1.5 THEN load ELSE -load / 3 END) AS b FROM @ WHERE plug <> 1 AND NOT home IN (1, 2) GROUP BY window_end, home HAVING COUNT(*) > 1 ORDER BY a DESC LIMIT 3",
             "SELECT PERCENTILE_DISC(0.99) WITHIN GROUP (ORDER BY load) AS p, SUM(load) FILTER (WHERE load BETWEEN 0 AND 9) AS s FROM @ GROUP BY window_end",
             "SELECT MEDIAN(m) AS m FROM (SELECT window_end, plug, CAST(MIN(load) AS DECIMAL(12,1)) AS m FROM @ GROUP BY window_end, plug) GROUP BY window_end",
-            "SELECT COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY window_end");
+            "SELECT COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY window_end",
+            SERIES);
 
     private static final Manifest STREAMS = new Manifest(Specimen.MANIFEST.streams(), List.of());
 
@@ -41,7 +44,9 @@ final class ManifestTarget {
                 ManifestCompiler.compile(Specimen.resource("voltline.yaml"), new Manifest(List.of(), List.of()));
         return new Decoders(SuretyException.class)
                 .add(Decoders.utf8(manifests), text -> compile(new String(text, UTF_8), STREAMS))
-                .add(Decoders.utf8(Specimen.resource("grid.yaml")), text -> compile(new String(text, UTF_8), voltline))
+                .add(
+                        Decoders.utf8(Specimen.resource("grid.yaml"), Specimen.resource("energy.yaml")),
+                        text -> compile(new String(text, UTF_8), voltline))
                 .add(
                         Decoders.utf8(QUERIES.toArray(String[]::new)),
                         sql -> compile(task(new String(sql, UTF_8)), STREAMS));

@@ -9,6 +9,7 @@ enum Targets {
     MAPPED_ARRAYS(5_000, ArrayTarget::create),
     PROTOCOL(20_000, ProtocolTarget::create),
     MANIFESTS(400, ManifestTarget::create),
+    RECEIVERS(500, ReceiversTarget::create),
     HTTP(500, PortTarget::http),
     MQTT(500, PortTarget::mqtt),
     BINARY(500, PortTarget::binary),
