@@ -52,10 +52,19 @@ So picking the key gains 11 times by itself, and picking the newest slide about 
 A scan is 200 ns a row, where summing a column in memory is about 1 ns. The rows are written as JSON and parsed again. Handing over only changes, in columns, would close most of that,
 at the price of a second copy of the view. This is not the critical path, so an hour of all homes (216 million rows) just exceeds the time limit.
 
+With 100,000 plugs reporting live on the same cores, four clients queried one node flat out, in alternate spells of 14 s. A subscriber at that node got its results this long after the close:
+
+| | median, ms | worst, ms |
+| --- | --- | --- |
+| no queries | 38, 28, 28 | 73, 41, 45 |
+| queries | 40, 32, 32 | 68, 49, 71 |
+
+`retain` was 15 s there, so results were being dropped throughout. None of 183 queries with no start failed for that, and all 104 that asked for an hour were refused.
+
 ## What was guessed wrong
 
 - **That a filter always sits on its scan.** `extract(epoch FROM window_end) >= n` stays above the view's projection. Columns are now traced through projections.
 - **That two optimizer passes for windows, or the one for common subplans, broke the JDBC driver's `getColumns`.** Turning passes off one at a time showed that the query runs, and that only showing its plan fails, after `column_lifetime`.
 - **That the same grammar means the same answers.** In DuckDB `7 / 2` is 3.5, `~` must match the whole text, `float` is single precision, `numeric` has three decimals, and nulls sort last either way. Each is now set or respelled.
 
-Grafana itself was not run. The tests send the SQL of its macros, and of its lists of tables.
+pandas reads through SQLAlchemy, which lists tables but cannot reflect their columns. Grafana itself was not run. The tests send the SQL of its macros, and of its lists of tables.

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +143,11 @@ class QueriesTest extends Fixture {
     void aQueryThatIsTooLargeFailsAlone() throws SQLException {
         refused("select count(distinct repeat('x', 1000) || i) from generate_series(1, 100000000) i", "53200");
         refused("select * from generate_series(1, 100000000)", "54000");
+        refused(
+                IntStream.range(1, 40)
+                        .mapToObj("(select home from loads limit %d)"::formatted)
+                        .collect(Collectors.joining(" union all ")),
+                "54000");
         refused("select time '24:00'", "22000");
         assertThat(ask("select count(*) from loads")).containsExactly("900");
     }

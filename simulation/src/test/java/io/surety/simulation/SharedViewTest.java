@@ -46,7 +46,11 @@ class SharedViewTest {
         boolean paused;
 
         Follower(Long from, ResultQuery.Rows rows, long step, boolean skipEmpty, String... key) {
-            query = new ResultQuery(from, null, rows, Long.MAX_VALUE, step, List.of(key), skipEmpty);
+            this(new ResultQuery(from, null, rows, Long.MAX_VALUE, step, List.of(key), skipEmpty));
+        }
+
+        Follower(ResultQuery query) {
+            this.query = query;
             subscription = homes.cluster.gateway(0).subscribe("t", query);
             resume();
         }
@@ -203,6 +207,28 @@ class SharedViewTest {
         assertThat(heap.usedBytes()).isLessThanOrEqualTo(heap.limitBytes());
         assertThat(live.lines).hasSize(lines + 5);
         assertThat(homes.status("t").state()).isEqualTo("running");
+    }
+
+    @Test
+    void aBackgroundReaderHasItsOwnViewAndLosesItFirst() {
+        restartWithSmallHeap();
+        homes.windowSeconds = 1;
+        // A tiny view would be spared.
+        start(10_000, 8);
+        Follower live = new Follower(null, CHANGES, 1, false);
+        homes.run(2);
+        long viewBytes = chargedBytes();
+        Follower background = new Follower(live.query.inBackground());
+        homes.run(3);
+        assertThat(background.lines.get(1)).isIn(live.lines);
+        assertThat(chargedBytes()).isGreaterThan(3 * viewBytes / 2);
+
+        HeapBudget heap = homes.cluster.gateway(0).heap();
+        heap.charge(HeapBudget.Use.REQUESTS, heap.limitBytes() - heap.usedBytes() + viewBytes / 2);
+        int lines = live.lines.size();
+        homes.run(5);
+        assertThat(background.failure).hasMessageContaining("too little heap");
+        assertThat(live.lines).hasSize(lines + 5);
     }
 
     @Test

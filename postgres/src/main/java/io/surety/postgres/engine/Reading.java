@@ -6,6 +6,7 @@ import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.link.Slice;
 import io.surety.postgres.link.TaskTable;
 import io.surety.postgres.wire.SqlFailure;
+import io.surety.postgres.wire.SqlState;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one query reads. Each task ends for it at the result that was newest when it first looked. */
 public final class Reading implements AutoCloseable {
+    /** Each is a subscription at the node, and DuckDB does not say when a LIMIT has ended one. */
+    private static final int MAX_OPEN = 32;
+
     private final ResultSource source;
     private final Map<String, Long> newest = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
@@ -74,6 +78,9 @@ public final class Reading implements AutoCloseable {
                     ResultSource.Lines lines = current == null ? source.read(task, rest.next()) : current;
                     current = lines;
                     open.add(lines);
+                    if (open.size() > MAX_OPEN) {
+                        throw SqlState.TOO_LARGE.because("a query may leave " + MAX_OPEN + " scans unfinished");
+                    }
                     requireGoing();
                     byte[] piece = lines.next();
                     if (piece.length > 0) {
