@@ -130,6 +130,7 @@ class BalancerTest {
                                     0,
                                     2,
                                     0.2,
+                                    1,
                                     mostKeyBytes.getOrDefault(node.id(), LARGE),
                                     disks.getOrDefault(node.id(), DiskWatch.State.WELL),
                                     new TreeMap<>(),

@@ -24,8 +24,10 @@ import io.surety.dataflow.load.Weight;
 import io.surety.mesh.Identity;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,6 +41,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Where copies go, on made-up surveys. */
 class RebuildPlanTest {
     private static final Set<String> LOST = Set.of("n5", "n6");
+
+    private final Set<String> full = new HashSet<>();
 
     @Test
     void partsThatHaveLostTwoCopiesGoFirstAndAllNodesShareTheWork() {
@@ -94,6 +98,41 @@ class RebuildPlanTest {
                     .filteredOn(computed -> computed > 6)
                     .hasSizeGreaterThanOrEqualTo(9);
         }
+    }
+
+    @Test
+    void noCopyGoesToAFullMachineOrToAVoterThatCannotBeSpared() {
+        Draft draft = draftOf(40, 80);
+        List<String> worstHit = placements(draft).get(10).replicas();
+        full.addAll(placements(draft).get(20).replicas());
+
+        survey(draft, Set.copyOf(worstHit.subList(0, 2)));
+
+        assertThat(placements(draft).stream()
+                        .flatMap(placed -> Stream.ofNullable(placed.move()))
+                        .map(Placement.Move::to))
+                .hasSizeGreaterThanOrEqualTo(18)
+                .doesNotHaveDuplicates()
+                .doesNotContainAnyElementsOf(worstHit)
+                .doesNotContainAnyElementsOf(full);
+    }
+
+    @Test
+    void aRebuiltCopyVotesWhileAnotherReplicaStillLoads() {
+        Draft draft = draftOf(12, 1);
+        List<String> replicas = placements(draft).getFirst().replicas();
+        Set<String> lost = Set.copyOf(replicas.subList(0, 2));
+        survey(draft, lost);
+        String fresh =
+                Objects.requireNonNull(placements(draft).getFirst().move()).to();
+
+        survey(
+                draft,
+                lost,
+                node -> new NodeLoad.Replica(
+                        Weight.NONE, true, node.equals(replicas.getLast()) ? WARMING : RUNNING, List.of()));
+
+        assertThat(placements(draft).getFirst().replicas()).contains(fresh);
     }
 
     @Test
@@ -203,11 +242,11 @@ class RebuildPlanTest {
         return draft;
     }
 
-    private static void survey(Draft draft, Set<String> lost) {
+    private void survey(Draft draft, Set<String> lost) {
         survey(draft, lost, _ -> new NodeLoad.Replica(Weight.NONE, true, List.of()));
     }
 
-    private static void survey(Draft draft, Set<String> lost, Function<String, NodeLoad.Replica> replicaOn) {
+    private void survey(Draft draft, Set<String> lost, Function<String, NodeLoad.Replica> replicaOn) {
         SortedMap<String, NodeLoad> nodes = new TreeMap<>();
         draft.map()
                 .nodes()
@@ -217,6 +256,7 @@ class RebuildPlanTest {
                                 0,
                                 2,
                                 0,
+                                full.contains(node.id()) ? 0.1 : 0.5,
                                 1 << 30,
                                 DiskWatch.State.WELL,
                                 new TreeMap<>(),
@@ -224,7 +264,7 @@ class RebuildPlanTest {
                                 new TreeMap<>())));
         Part.allOf(draft.map())
                 .forEach(part -> part.placement()
-                        .replicas()
+                        .hosts()
                         .forEach(node -> nodes.get(node).replicas().put(part.name(), replicaOn.apply(node))));
         nodes.keySet().removeAll(lost);
         new Steward().plan(draft, new Loads(nodes, Map.of(), lost), new Shortfall(List.of(), List.of(), List.of()), 0);

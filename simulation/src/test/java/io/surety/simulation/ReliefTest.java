@@ -248,6 +248,7 @@ class ReliefTest {
                             1,
                             busy,
                             1,
+                            1,
                             DiskWatch.State.WELL,
                             new TreeMap<>(),
                             new TreeMap<>(Map.of(background.id(), backgroundCores)),

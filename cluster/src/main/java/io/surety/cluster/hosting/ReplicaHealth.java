@@ -69,6 +69,7 @@ public final class ReplicaHealth {
                 services.control().state().version(),
                 services.links().platform().cpu().cores(),
                 usage.busy(),
+                services.pace().idleShare(),
                 services.partitionHeap().mostKeyBytes(),
                 disk.state(),
                 new TreeMap<>(),

@@ -38,6 +38,7 @@ final class Layout {
     private final List<String> draining;
     private final List<String> usable;
     private final Set<String> usableDomains = new HashSet<>();
+    private final Set<String> indispensable = new HashSet<>();
     private final boolean lightened;
     private final Redundancy redundancy;
 
@@ -60,6 +61,12 @@ final class Layout {
         for (Part part : Part.allOf(map)) {
             parts.put(part.name(), part);
             count(part, 1);
+            List<String> left = part.placement().replicas().stream()
+                    .filter(node -> !loads.away().contains(node))
+                    .toList();
+            if (left.size() == part.quorum()) {
+                indispensable.addAll(left);
+            }
         }
     }
 
@@ -143,6 +150,11 @@ final class Layout {
         return copiesArriving.getOrDefault(node, 0);
     }
 
+    /** How many reasons there are to spare a node more work: its machine is full, or a part stops if it falls behind. */
+    int strain(String node) {
+        return (loads.machineIsFull(node) ? 1 : 0) + (indispensable.contains(node) ? 1 : 0);
+    }
+
     /** Empty for a node that declares none. */
     String zoneOf(String node) {
         return zoneByNode.getOrDefault(node, "");
@@ -175,7 +187,7 @@ final class Layout {
         return domains.getOrDefault(node, node);
     }
 
-    /** The best node to take the place of {@code from}: in the emptiest zone, with room, free to start now, and least loaded. */
+    /** The best node to take the place of {@code from}: in the emptiest zone, with room, free to start now, unstrained, and least loaded. */
     Optional<String> replacementFor(Part part, String from) {
         List<String> taken = domainsBeside(part, from);
         return usable.stream()
@@ -185,6 +197,7 @@ final class Layout {
                         .thenComparingDouble(node ->
                                 shareOf(part, node) == 0 ? 0 : Math.max(ROOMY, fullness(node) + shareOf(part, node)))
                         .thenComparingInt(this::arriving)
+                        .thenComparingInt(this::strain)
                         .thenComparingDouble(this::load));
     }
 

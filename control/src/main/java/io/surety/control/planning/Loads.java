@@ -29,6 +29,9 @@ public record Loads(
     /** A node that is busier than this is short of CPU. */
     static final double SHORT = 0.8;
 
+    /** A machine with less to spare would restore a copy at a crawl. */
+    private static final double LEAST_IDLE = 0.3;
+
     public Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
         this(nodes, busyByNode, Map.of(), absent, absent);
     }
@@ -105,6 +108,11 @@ public record Loads(
 
     double sum(ToDoubleFunction<String> ofNode) {
         return nodes.keySet().stream().mapToDouble(ofNode).sum();
+    }
+
+    boolean machineIsFull(String node) {
+        NodeLoad load = nodes.get(node);
+        return load != null && load.machineIdle() < LEAST_IDLE;
     }
 
     boolean diskIsLow(String node) {

@@ -90,8 +90,9 @@ final class Moves {
             layout.startMove(part, lost.get(), move.extra(), "lost " + lost.get());
         } else if (!move.retiring()) {
             List<String> destination = placement.destination();
+            // A rebuilt copy gets its vote even while another replica loads its windows.
             if (loads.ready(part, rebuilds ? List.of(move.to()) : destination)
-                    && loads.readyAmong(part, destination) >= Math.min(destination.size(), part.quorum() + 1)) {
+                    && loads.current(part, destination).count() >= Math.min(destination.size(), part.quorum() + 1)) {
                 layout.place(part, placement.retire(move.from(), move.to()));
             }
         } else if (loads.ready(part, placement.replicas()) && loads.settled(part)) {

@@ -39,7 +39,9 @@ final class Roles {
         placement.replicas().stream()
                 .filter(node -> !placement.computes(node) && layout.loads().answered(node))
                 .filter(node -> !part.started() || layout.loads().ready(part, List.of(node)))
-                .min(Comparator.comparing(layout::draining).thenComparingDouble(layout::computed))
+                .min(Comparator.comparing(layout::draining)
+                        .thenComparingInt(layout::strain)
+                        .thenComparingDouble(layout::computed))
                 .ifPresent(heir -> {
                     if (away.isEmpty()) {
                         place(layout, part, placement.withRole(heir, true), heir, "too few replicas did");

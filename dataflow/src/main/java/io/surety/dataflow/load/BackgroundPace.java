@@ -13,11 +13,14 @@ public final class BackgroundPace {
     /**
      * @param mostBusy live and background work together stay under this share of the cores, and so does the whole machine,
      *     with its kernel and neighbours
-     * @param leastShare what background work gets even on a full node
+     * @param nearCeiling the most that background work gets while results are near a ceiling
      */
-    private record Allowance(double mostBusy, double leastShare) {}
+    private record Allowance(double mostBusy, double nearCeiling) {}
 
-    private static final Allowance USUAL = new Allowance(0.6, 0.05);
+    /** What it gets even on a full machine. More would make a node fall behind, which results may be unable to do without. */
+    private static final double LEAST_SHARE = 0.05;
+
+    private static final Allowance USUAL = new Allowance(0.6, LEAST_SHARE);
 
     /** Until lost copies are back, one more loss or one slow node can stop results. */
     private static final Allowance RESTORING = new Allowance(0.8, 0.15);
@@ -84,7 +87,7 @@ public final class BackgroundPace {
 
     private double share() {
         Allowance now = allowance;
-        return isStopped() ? now.leastShare : Math.max(now.leastShare, now.mostBusy - liveShare);
+        return Math.clamp(now.mostBusy - liveShare, LEAST_SHARE, isStopped() ? now.nearCeiling : 1);
     }
 
     /** Takes in whether a part that this node hosts is making up for a lost replica. */

@@ -9,6 +9,7 @@ import java.util.SortedMap;
  *
  * @param version of the control state that it acts on
  * @param busy from 0 to 1: the share of its cores in use, or of its busiest worker's time if that is more
+ * @param machineIdle the share of its machine that neither it nor anything else uses
  * @param mostKeyBytes the heap that the keys of all its partitions may take
  * @param replicas by the name of their part
  * @param taskCores how many workers each task's keyed operators occupy, by task id
@@ -18,6 +19,7 @@ public record NodeLoad(
         long version,
         int cores,
         double busy,
+        double machineIdle,
         long mostKeyBytes,
         DiskWatch.State disk,
         SortedMap<String, Replica> replicas,
@@ -43,6 +45,7 @@ public record NodeLoad(
     public static final Codec<NodeLoad> CODEC = new Codec<>(
             (out, load) -> {
                 Codec.DOUBLE.write(out.putVarint(load.version).putVarint(load.cores), load.busy);
+                Codec.DOUBLE.write(out, load.machineIdle);
                 out.putVarint(load.mostKeyBytes).putVarint(load.disk.ordinal());
                 REPLICAS.write(out, load.replicas);
                 TASKS.write(out, load.taskCores);
@@ -51,6 +54,7 @@ public record NodeLoad(
             in -> new NodeLoad(
                     in.getVarint(),
                     in.getCount(Integer.MAX_VALUE),
+                    Codec.DOUBLE.read(in),
                     Codec.DOUBLE.read(in),
                     in.getVarint(),
                     DiskWatch.State.values()[in.getCount(DiskWatch.State.values().length - 1)],

@@ -42,7 +42,7 @@ class BackgroundPaceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.5, false, 0.6", "1.5, false, 0.3", "0.5, true, 0.3"})
+    @CsvSource({"0.5, false, 0.6", "0.8, false, 0.3", "0.5, true, 0.3"})
     void restoringLostCopiesHasAShareOfEvenABusyMachine(double othersCores, boolean ceilingNear, double expectedCores) {
         neighboursCores = othersCores;
         pace.setCeilingNear(ceilingNear);
@@ -52,6 +52,14 @@ class BackgroundPaceTest {
 
         pace.setRestoring(false);
         assertThat(coresTaken(0.5, 4, 10)).isLessThan(expectedCores / 2);
+    }
+
+    @Test
+    void butNoMoreThanUsualOfAFullOne() {
+        neighboursCores = 0.9;
+        pace.setRestoring(true);
+        coresTaken(0.9, 4, 4);
+        assertThat(coresTaken(0.9, 4, 10)).isCloseTo(0.1, within(0.02));
     }
 
     @Test
