@@ -20,14 +20,14 @@ Replicas lay on consecutive nodes, so two or three survivors got all the leading
 | nodes that do the 12 combiners' jobs | 9, of which 3 are control nodes | 12, of which 3 are |
 | triples of nodes whose loss stops a partition | 4% | up to 15% |
 
-The last row is the price, and is past what the cluster promises. Up to twice as many nodes as copies keep the ring. Existing partitions are not moved.
+The last row is the price, and is past what the cluster promises. Up to twice as many nodes as voters keep the ring. Existing partitions are not moved.
 
 Combiners are the leaders of evenly spaced partitions. With two laps of leaders, those fell on the same nodes twice. Each lap now starts one node further on.
 
 ## A share for restoring
 
-A node that hosts a part which is making up for a lost replica may fill its machine to 80%, and always gets 15%. Each node sees that in the control state, so nothing new is sent.
-A flat 20% was considered. But a machine with half of its CPU stolen has no such room, and one with none stolen has more.
+A node that hosts a part which is making up for a lost replica may fill its machine to 80%, and gets up to 15% even near a ceiling. Each node sees that in the control state, so nothing new is sent.
+At first the 15% was given even on a full machine, which made an indispensable voter fall behind. Such nodes are now the last to get new copies.
 
 ## Questions for separate machines
 

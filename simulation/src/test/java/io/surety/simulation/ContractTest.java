@@ -139,13 +139,7 @@ class ContractTest {
     @Test
     void aRangeWithNoOwnerWidensTheBoundRatherThanStopsResults() {
         long from = startAndFill();
-        // Those of the range that holds the median.
-        cluster.status(0).streams().getFirst().valueRanges().stream()
-                .filter(range -> range.low() <= 500_000 && 500_000 <= range.high())
-                .findFirst()
-                .orElseThrow()
-                .replicas()
-                .forEach(node -> cluster.machine(cluster.indexOf(node)).pause(3_000));
+        IntStream.of(3, 4, 5).forEach(node -> cluster.machine(node).pause(3_000));
         simulation.runFor(20_000);
         List<JsonNode> early = checked("early", from, from + 10);
         assertThat(early.stream().map(ContractTest::label))

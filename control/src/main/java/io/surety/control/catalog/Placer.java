@@ -79,7 +79,7 @@ public final class Placer {
             }
             inOrder.add(List.copyOf(replicas));
         }
-        return Scatter.over(nodes, copies, inOrder).stream()
+        return Scatter.over(nodes, redundancy.voters(), inOrder).stream()
                 .map(replicas -> Placement.on(replicas, kind == Part.Kind.PARTITION ? redundancy.computing() : copies))
                 .toList();
     }

@@ -42,13 +42,13 @@ final class Scatter {
     }
 
     /** Takes parts that lie in order round the ring of nodes. On a short ring every node shares with nearly all others already. */
-    static List<List<String>> over(List<NodeAddress> ring, int copies, List<List<String>> replicas) {
-        if (ring.size() <= 2 * copies) {
+    static List<List<String>> over(List<NodeAddress> ring, int voters, List<List<String>> replicas) {
+        if (ring.size() <= 2 * voters) {
             return replicas;
         }
         Scatter scatter = new Scatter(ring, replicas);
         if (replicas.size() > NodeSettings.FAN_IN) {
-            scatter.staggerLaps(copies);
+            scatter.staggerLaps(voters);
         }
         for (int round = 0; round < ROUNDS && scatter.somePairSharesSeveral(); round++) {
             scatter.offerAll(round);
