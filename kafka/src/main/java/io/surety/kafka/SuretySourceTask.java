@@ -3,6 +3,7 @@ package io.surety.kafka;
 import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.FailedSlide;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -35,7 +34,6 @@ public final class SuretySourceTask extends SourceTask {
     static final String BASE = "base";
 
     private static final long POLL_MS = 500;
-    private static final Pattern FAILED_AT = Pattern.compile("window_end (-?\\d+)");
 
     private final BlockingQueue<List<SourceRecord>> ready = new ArrayBlockingQueue<>(1);
     private volatile @Nullable Throwable failure;
@@ -131,11 +129,7 @@ public final class SuretySourceTask extends SourceTask {
                 offer(settings, layout, line.windowEnd(), () -> layout.of(line));
             }
         } catch (SuretyException e) {
-            Matcher slide = FAILED_AT.matcher(e.detail());
-            if (e.code() != ErrorCode.QUERY_FAILED || !slide.find()) {
-                throw e;
-            }
-            long windowEnd = Long.parseLong(slide.group(1));
+            long windowEnd = FailedSlide.windowEndOf(e).orElseThrow(() -> e);
             offer(settings, layout, windowEnd, () -> layout.ofFailure(windowEnd, e));
             return windowEnd;
         }

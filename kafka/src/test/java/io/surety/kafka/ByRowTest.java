@@ -178,7 +178,8 @@ class ByRowTest {
         StringBuilder lines = new StringBuilder("{\"task_id\":\"a\",\"from\":" + from + "}\n");
         for (int end = from; end < results.size(); end++) {
             if (results.get(end).equals(FAILURE)) {
-                return lines + "{\"error\":\"query_failed\",\"detail\":\"at window_end " + end + "\"}\n";
+                return lines + "{\"error\":\"query_failed\",\"detail\":\"the query failed at window_end " + end
+                        + "\"}\n";
             }
             lines.append(line(end, end == from ? Map.of() : results.get(end - 1).loads()));
         }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class Records {
     static final int NO_VALUE = -1;
     static final int MAX_VALUE_BYTES = 1 << 30;
-    static final int MAX_HEADER_BYTES = 24;
     static final int CHUNK_BYTES = 4096;
     static final int STORED_CHUNK_BYTES = CHUNK_BYTES + Checksum.BYTES;
 

@@ -7,9 +7,8 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.Globals;
 import io.surety.operators.rows.RowView;
-import io.surety.protocol.ErrorCode;
+import io.surety.protocol.FailedSlide;
 import io.surety.protocol.HashRange;
-import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +60,7 @@ final class ResultAssembler {
     ResultLines make(long windowEnd) {
         String failure = publish(windowEnd);
         if (failure != null) {
-            throw new SuretyException(
-                    ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
+            throw FailedSlide.at(windowEnd, failure);
         }
         ResultHeader header = header();
         return new ResultLines(

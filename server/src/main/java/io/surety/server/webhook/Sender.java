@@ -5,7 +5,7 @@ import io.surety.api.ResultQuery;
 import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
 import io.surety.api.Webhooks;
-import io.surety.protocol.ErrorCode;
+import io.surety.protocol.FailedSlide;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
@@ -14,8 +14,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +26,6 @@ final class Sender implements Runnable {
     static final int MOST_FAILURES = 6;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
-    private static final Pattern FAILED_AT = Pattern.compile("^the query failed at window_end (-?\\d+)");
     static final String UNREADABLE = "the results cannot be read: ";
 
     private final Gateway gateway;
@@ -126,11 +123,7 @@ final class Sender implements Runnable {
                     }
                 }
             } catch (SuretyException e) {
-                Matcher slide = FAILED_AT.matcher(e.detail());
-                if (e.code() != ErrorCode.QUERY_FAILED || !slide.find()) {
-                    throw e;
-                }
-                long windowEnd = Long.parseLong(slide.group(1));
+                long windowEnd = FailedSlide.windowEndOf(e).orElseThrow(() -> e);
                 take(ResultLine.ofFailure(duty.definition().task(), windowEnd, e), false, subscription);
                 return windowEnd;
             } finally {
