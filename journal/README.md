@@ -33,6 +33,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Blocks sorted by value, and one column codec](block-format.md)
 - [A snapshot stands on blocks](snapshots-and-blocks.md)
 - [A stream that retains its readings](retained-readings.md)
+- [Appending columns, with null held as zero](appended-columns.md)
 
 ### The main job's operators
 

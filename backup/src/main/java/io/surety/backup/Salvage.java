@@ -132,6 +132,7 @@ public final class Salvage {
         boolean retired = entry.through() != PartitionEntry.UNDECIDED;
         if (!partition.answersFor(entry.after(), entry.through())
                 || (retired && image.closedThrough() < entry.through())
+                || partition.knowsMoreColumnsThan(stream.schema())
                 || partition.knowsLaterTermsThan(stream.terms())) {
             throw refusal("stream " + stream.name() + " was split or changed while the copies were made, and " + title
                     + " in " + from.copy.name

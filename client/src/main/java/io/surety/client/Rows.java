@@ -18,13 +18,13 @@ public final class Rows {
     /**
      * Adds a row, with a value for each column in the stream's order: an {@link Instant} for TIMESTAMP, a string for
      * VARCHAR, and any {@link Number} for BIGINT and DECIMAL, rounded half away from zero. A key or sequence must fit as it is.
-     * A table's values may be null.
+     * A table's values may be null. So may a stream's columns that are declared NULL, which may also be left off the end.
      *
      * @throws IllegalArgumentException naming the column; the batch is then unchanged
      */
     public static void add(ReadingBatch batch, @Nullable Object... values) {
         List<Column> columns = batch.schema().columns();
-        if (values.length != columns.size()) {
+        if (values.length < batch.schema().requiredColumns() || values.length > columns.size()) {
             throw new IllegalArgumentException(values.length + " values for the columns "
                     + columns.stream().map(Column::name).toList());
         }
@@ -40,6 +40,9 @@ public final class Rows {
                     long value =
                             toLong(column.type(), values[index], batch.schema().identifies(index));
                     batch.longs(index)[row] = value;
+                    if (batch.isNull(row, index)) {
+                        throw new ArithmeticException("it stands for null");
+                    }
                 }
             } catch (ArithmeticException | IllegalArgumentException e) {
                 batch.truncate(row);

@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.ingest.hold.RollCall;
+import io.surety.protocol.Column;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,11 @@ public interface PartitionContext {
 
     /** In slide order. Terms are added or settled, and forgotten once long past. Tentative ones may come after their first slide has taken readings. */
     List<Terms> terms();
+
+    /** The stream's columns that may be null. More may be appended. */
+    default List<Column> nullable() {
+        return List.of();
+    }
 
     /** Nothing needs the blocks up to this slide any more. */
     long floor();

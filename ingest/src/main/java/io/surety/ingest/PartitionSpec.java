@@ -6,7 +6,7 @@ import io.surety.protocol.StreamSchema;
 /**
  * What every replica of a partition is created with.
  *
- * @param schema as it was when the stream started, since the log holds every later timing
+ * @param schema as it was when the stream started, since the log holds every later timing, and all columns that may be null
  * @param origin the slide that its blocks start after
  * @param streamOrigin the slide up to which the stream has no readings
  * @param child whether it imports its slides until it inherits: from the one that it was split from, or for good from a vertex

@@ -171,7 +171,16 @@ class DenseSecondsTest implements PartitionListener {
                 .<Command>map(batch ->
                         leader.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Stamp.NOW, clockMs, Long.MAX_VALUE))
                 .toList();
-        return new Entry(Formats.VERSION, List.of(), false, room, commands, clockMs, Long.MIN_VALUE, Long.MAX_VALUE)
+        return new Entry(
+                        Formats.VERSION,
+                        List.of(),
+                        false,
+                        room,
+                        commands,
+                        clockMs,
+                        Long.MIN_VALUE,
+                        Long.MAX_VALUE,
+                        List.of())
                 .encode(0);
     }
 

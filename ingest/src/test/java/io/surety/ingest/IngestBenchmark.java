@@ -81,7 +81,8 @@ final class IngestBenchmark implements PartitionListener {
                             List.of(),
                             (START + second + 1) * 1000,
                             Long.MIN_VALUE,
-                            Long.MAX_VALUE)
+                            Long.MAX_VALUE,
+                            List.of())
                     .encode(0);
             samples[1][second] =
                     (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
@@ -135,7 +136,8 @@ final class IngestBenchmark implements PartitionListener {
                                 twice ? List.of(ingest, ingest) : List.of(ingest),
                                 0,
                                 0,
-                                Long.MAX_VALUE)
+                                Long.MAX_VALUE,
+                                List.of())
                         .encode(0));
             }
             rounds.add(entries);

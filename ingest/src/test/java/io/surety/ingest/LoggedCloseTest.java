@@ -43,7 +43,8 @@ class LoggedCloseTest {
                 close,
                 stream.clockMs(),
                 Long.MIN_VALUE,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                List.of());
         var _ = stream.host.await(stream.groups.getFirst().propose(entry.encode(0)));
     }
 

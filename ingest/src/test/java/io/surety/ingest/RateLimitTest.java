@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.ingest.leader.Borrower;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
@@ -64,6 +66,27 @@ class RateLimitTest {
         stream.loanRequests = 0;
         assertThat(stream.send(batch).count(Verdict.DUPLICATE)).isEqualTo(1000);
         assertThat(stream.loanRequests).isZero();
+    }
+
+    @Test
+    void rowsThatWaitForALoanMayGainAColumnMeanwhile() {
+        TestStream stream = limited(1, 3, 300);
+        ReadingBatch batch = readings(stream.clockMs(), 200, 1);
+        List<Column> volts = List.of(new Column("volts", ColumnType.BIGINT));
+        ReadingBatch wider = ReadingBatch.decode(PLUGS.withNullable(volts), batch.encode());
+        assertThatThrownBy(() -> stream.host.await(
+                        stream.partitions.getFirst().withColumnsOf(List.of(wider.encode()), () -> stream.start(wider))))
+                .hasMessageContaining("has heard of only 4 columns");
+
+        CompletableFuture<Verdicts> reply = stream.start(batch);
+        stream.nullable = volts;
+        assertThat(stream.host.await(reply).count(Verdict.SAVED)).isEqualTo(200);
+        assertThat(stream.send(wider).count(Verdict.DUPLICATE)).isEqualTo(200);
+        // As at a new leader that has yet to hear of it.
+        stream.nullable = List.of();
+        assertThat(stream.send(readings(stream.clockMs() - 1000, 200, 1)).count(Verdict.SAVED))
+                .isEqualTo(200);
+        Replay.check(stream, batch.partitionOf(0, 3));
     }
 
     @Test

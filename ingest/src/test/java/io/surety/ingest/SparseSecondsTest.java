@@ -162,8 +162,16 @@ class SparseSecondsTest implements PartitionListener {
 
     private Ruling.Judged send(PartitionMachine machine, long firstSecond, int seconds, int readingsEach) {
         List<Command> commands = List.of(commandOf(machine, firstSecond, seconds, readingsEach));
-        Entry entry =
-                new Entry(Formats.VERSION, List.of(), false, room(), commands, clockMs, Long.MIN_VALUE, Long.MAX_VALUE);
+        Entry entry = new Entry(
+                Formats.VERSION,
+                List.of(),
+                false,
+                room(),
+                commands,
+                clockMs,
+                Long.MIN_VALUE,
+                Long.MAX_VALUE,
+                List.of());
         var results = (PartitionMachine.Results) machine.apply(0, entry.encode(0));
         return (Ruling.Judged) results.byCommand().getFirst();
     }

@@ -125,7 +125,8 @@ class StoredLogTest {
     }
 
     private static byte[] entryOf(Command command) {
-        return new Entry(Formats.VERSION, List.of(), false, Room.MOST, List.of(command), 0, 0, Long.MAX_VALUE)
+        return new Entry(
+                        Formats.VERSION, List.of(), false, Room.MOST, List.of(command), 0, 0, Long.MAX_VALUE, List.of())
                 .encode(0);
     }
 

@@ -42,6 +42,7 @@ final class TestStream implements PartitionContext, PartitionListener {
     final List<SlideLog> logs = new ArrayList<>();
     final List<TestSpills> spills = new ArrayList<>();
     final List<Terms> limits = new ArrayList<>();
+    List<Column> nullable = List.of();
     final List<Long> closeTimesMs = new ArrayList<>();
     long manualClockMs;
     boolean wall;
@@ -135,6 +136,11 @@ final class TestStream implements PartitionContext, PartitionListener {
     @Override
     public boolean wallClock() {
         return wall;
+    }
+
+    @Override
+    public List<Column> nullable() {
+        return nullable;
     }
 
     @Override

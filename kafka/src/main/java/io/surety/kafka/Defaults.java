@@ -1,5 +1,8 @@
 package io.surety.kafka;
 
+import io.surety.protocol.StreamSchema;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -18,7 +21,7 @@ final class Defaults {
     private @Nullable JsonPointer unsent;
     private @Nullable JsonNode original;
     private boolean lacksNothing;
-    private boolean inDoubt;
+    private final Set<String> inDoubt = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     Defaults(SinkRecord record, Stages stages) {
         this.record = record;
@@ -47,14 +50,17 @@ final class Defaults {
         boolean sent = lacksNothing || isPresent(there);
         if (!sent) {
             unsent = field;
-            inDoubt |= there.isMissingNode();
+            if (there.isMissingNode()) {
+                inDoubt.add(field.last().getMatchingProperty().strip());
+            }
         }
         return sent;
     }
 
-    /** Whether some value was taken for a null that the record does not show, as it would not if a transform had moved it. */
-    boolean inDoubt() {
-        return inDoubt;
+    /** Whether a value would be saved as a null that the record does not show, as it would not if a transform had moved it. */
+    boolean inDoubt(StreamSchema schema) {
+        return !inDoubt.isEmpty()
+                && (schema.ofTable() || schema.nullable().stream().anyMatch(column -> inDoubt.contains(column.name())));
     }
 
     /** To follow a refusal's detail. Empty unless some value was taken for a null. */

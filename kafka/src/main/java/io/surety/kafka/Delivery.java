@@ -240,7 +240,7 @@ final class Delivery {
                     ? Tombstone.rowOf(records.get(index), readings.schema())
                     : RecordText.of(value, form.format(), defaults);
             bytes += text.bytes().length;
-            if (readings.schema().ofTable() && defaults.inDoubt()) {
+            if (defaults.inDoubt(readings.schema())) {
                 refuse(index, "invalid: a value may or may not be null" + defaults.remark());
                 return;
             }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -647,6 +648,46 @@ class BacklogTest {
         sends.getLast().complete(Verdicts.allSaved(6));
         assertThat(committed()).isZero();
         assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L, 9L);
+    }
+
+    @Test
+    void aColumnThatMayBeNullCanBeLeftOutButIsNotGuessed() {
+        schema = schema.withNullable(List.of(new Column("volts", ColumnType.BIGINT)));
+        List<SinkRecord> records = new ArrayList<>();
+        // Each has been renamed, and equals its default.
+        for (String field : List.of("rssi", "volts")) {
+            Struct value = new Struct(SchemaBuilder.struct()
+                            .field("ts", Schema.INT64_SCHEMA)
+                            .field("home", Schema.INT64_SCHEMA)
+                            .field("load", Schema.INT64_SCHEMA)
+                            .field(
+                                    field,
+                                    SchemaBuilder.int64()
+                                            .optional()
+                                            .defaultValue(0L)
+                                            .build())
+                            .build())
+                    .put("ts", 1L)
+                    .put("home", 1L)
+                    .put("load", 1L)
+                    .put(field, 0L);
+            byte[] json = """
+    {"schema": {"type": "struct", "fields": [{"field": "v", "type": "int64", "optional": true, "default": 0}]},
+     "payload": {"v": null}}""".getBytes(UTF_8);
+            records.add(new Converted(
+                    new Converted.Context(new ConsumerRecord<>("readings", 0, read, null, json)),
+                    new SinkRecord("readings", 0, null, null, null, value, read++)));
+        }
+        records.add(new SinkRecord(
+                "readings", 0, null, null, null, Map.of("ts", 2, "home", 1, "load", 1, "volts", 0), read++));
+        backlog.add(new Delivery(
+                records, schema, new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())), offsets, sender));
+
+        ReadingBatch batch = batches.getLast();
+        assertThat(Arrays.copyOf(batch.longs(3), batch.size())).containsExactly(NullCodes.NULL, 0);
+        sends.getLast().complete(Verdicts.allSaved(2));
+        assertThat(committed()).isZero();
+        assertThat(refused).hasEntrySatisfying(1L, why -> assertThat(why).contains("may or may not be null"));
     }
 
     @Test

@@ -35,6 +35,7 @@ public final class ReadingBatch {
 
     private final StreamSchema schema;
     private final int routingColumn;
+    private final int requiredColumns;
     private final boolean[] isText;
     private final long[][] longs;
     private final String[][] strings;
@@ -48,6 +49,7 @@ public final class ReadingBatch {
     public ReadingBatch(StreamSchema schema, int expectedRows) {
         this.schema = schema;
         routingColumn = schema.keyColumns().getFirst();
+        requiredColumns = schema.requiredColumns();
         int columns = schema.columns().size();
         isText = new boolean[columns];
         for (int column = 0; column < columns; column++) {
@@ -115,7 +117,7 @@ public final class ReadingBatch {
                 PackedStrings.read(in, new String[timesMs.length], timesMs.length);
                 continue;
             }
-            for (int left = schema.mayBeNull(column) ? 2 : 1; left > 0; left--) {
+            for (int left = schema.isTableValue(column) ? 2 : 1; left > 0; left--) {
                 PackedLongs.read(in, timesMs, 0, timesMs.length);
             }
         }
@@ -139,7 +141,7 @@ public final class ReadingBatch {
         return size;
     }
 
-    /** Adds a row, whose every column the caller then sets, and returns its index. */
+    /** Adds a row, whose every required column the caller then sets, and returns its index. */
     public int addRow() {
         if (size == capacity) {
             grow(Math.max(16, Math.multiplyExact(capacity, 2)));
@@ -147,7 +149,23 @@ public final class ReadingBatch {
         if (schema.ofTable()) {
             nulls[size] = 0;
         }
+        fillWithNulls(size, size + 1);
         return size++;
+    }
+
+    /** In the columns that a sender may leave out. */
+    private void fillWithNulls(int fromRow, int toRow) {
+        for (int column = requiredColumns; column < isText.length; column++) {
+            Arrays.fill(longs[column], fromRow, toRow, streamsNull());
+        }
+    }
+
+    private long streamsNull() {
+        return schema.kind() == StreamSchema.Kind.CODED ? 0 : NullCodes.NULL;
+    }
+
+    private boolean isSentInCodes(int column) {
+        return column >= requiredColumns && schema.kind() != StreamSchema.Kind.CODED;
     }
 
     /** Adds a copy of another batch's row. */
@@ -217,18 +235,21 @@ public final class ReadingBatch {
         } else {
             longs[column][row] = from.longs[column][fromRow];
         }
-        if (schema.mayBeNull(column)) {
+        if (schema.isTableValue(column)) {
             longs[column][row] = from.longs[column][fromRow];
             markNull(row, column, from.nulls[fromRow] >>> column);
         }
     }
 
-    /** Makes one of a table's values null. A text is also null if it is empty. */
+    /** Makes a value null. A text is also null if it is empty. */
     public void setNull(int row, int column) {
         if (!schema.mayBeNull(column)) {
-            throw new IllegalArgumentException("only a table's values may be null");
+            throw new IllegalArgumentException(
+                    "only a table's values, and columns that are declared NULL, may be null");
         }
-        if (isText[column]) {
+        if (column >= requiredColumns) {
+            longs[column][row] = streamsNull();
+        } else if (isText[column]) {
             strings[column][row] = "";
         } else {
             longs[column][row] = NULL_DIGEST;
@@ -237,6 +258,9 @@ public final class ReadingBatch {
     }
 
     public boolean isNull(int row, int column) {
+        if (column >= requiredColumns) {
+            return longs[column][row] == streamsNull();
+        }
         return schema.ofTable()
                 && (isText[column]
                         ? strings[column][row].isEmpty()
@@ -247,7 +271,7 @@ public final class ReadingBatch {
     public boolean deletesKey(int row) {
         for (int column = 0; column < isText.length; column++) {
             // In this order, since a logged batch may lack its keys.
-            if (schema.mayBeNull(column) && !isNull(row, column)) {
+            if (schema.isTableValue(column) && !isNull(row, column)) {
                 return false;
             }
         }
@@ -263,7 +287,9 @@ public final class ReadingBatch {
         if (rows > capacity) {
             grow(Math.max(rows, Math.min(MAX_ROWS, capacity * 2)));
         }
+        int before = size;
         size = Objects.checkIndex(rows, capacity + 1);
+        fillWithNulls(Math.min(before, size), size);
     }
 
     /** Drops the rows from {@code size} on. */
@@ -274,6 +300,7 @@ public final class ReadingBatch {
     /**
      * The live array behind a column that is not VARCHAR. It may be longer than the batch; adding a row may replace it. Once
      * decoded, a table's texts and nulls have digests here, by which a partition tells a duplicate from a conflict.
+     * A stream's null is {@link NullCodes#NULL}.
      */
     public long[] longs(int column) {
         return longs[column];
@@ -375,30 +402,42 @@ public final class ReadingBatch {
     public void writeColumn(ByteWriter out, int column) {
         if (isText[column]) {
             PackedStrings.write(out, strings[column], size);
-        } else if (schema.mayBeNull(column)) {
+        } else if (schema.isTableValue(column)) {
             long[] values = new long[size];
             Arrays.setAll(values, row -> isNull(row, column) ? 0 : longs[column][row]);
             PackedLongs.write(out, values, 0, size);
             Arrays.setAll(values, row -> isNull(row, column) ? 1 : 0);
             PackedLongs.write(out, values, 0, size);
+        } else if (isSentInCodes(column)) {
+            long[] codes = new long[size];
+            Arrays.setAll(codes, row -> NullCodes.codeOf(longs[column][row]));
+            PackedLongs.write(out, codes, 0, size);
         } else {
             PackedLongs.write(out, longs[column], 0, size);
         }
     }
 
-    /** Replaces a column by what {@link #writeColumn} wrote for a batch of this size. */
+    /** Replaces a column by what {@link #writeColumn} wrote for a batch of this size. One that may be left out is null if no bytes are left. */
     public void readColumn(ByteReader in, int column) {
+        if (column >= requiredColumns && in.remaining() == 0) {
+            Arrays.fill(longs[column], 0, size, streamsNull());
+            return;
+        }
         if (isText[column]) {
             PackedStrings.read(in, strings[column], size);
         } else {
             PackedLongs.read(in, longs[column], 0, size);
         }
-        if (schema.mayBeNull(column) && isText[column]) {
+        if (schema.isTableValue(column) && isText[column]) {
             for (int row = 0; row < size; row++) {
                 longs[column][row] = Routing.digestOf(strings[column][row]);
             }
-        } else if (schema.mayBeNull(column)) {
+        } else if (schema.isTableValue(column)) {
             readNulls(in, column);
+        } else if (isSentInCodes(column)) {
+            for (int row = 0; row < size; row++) {
+                longs[column][row] = NullCodes.valueOf(longs[column][row]);
+            }
         }
     }
 
@@ -429,11 +468,14 @@ public final class ReadingBatch {
         ByteReader in = new ByteReader(encoded);
         int rows = readRowCount(in);
         long columns = in.getVarint();
-        if (columns != isText.length) {
+        if (columns < requiredColumns || columns > isText.length) {
             throw new MalformedBytesException("it has " + columns + " columns, but the stream has " + isText.length);
         }
         resize(rows);
         for (int column = 0; column < isText.length; column++) {
+            if (column >= requiredColumns && rows > 0 && (column < columns) != (in.remaining() > 0)) {
+                throw new MalformedBytesException("its bytes are not those of " + columns + " columns");
+            }
             columnStarts[column] = in.skip(0);
             readColumn(in, column);
         }
@@ -446,6 +488,17 @@ public final class ReadingBatch {
     /** How many readings an encoded batch declares, without decoding them. */
     public static int rowCount(byte[] encoded) {
         return readRowCount(new ByteReader(encoded));
+    }
+
+    /** How many columns an encoded batch declares, or 0 if its first bytes are malformed. */
+    public static long columnCount(byte[] encoded) {
+        try {
+            ByteReader in = new ByteReader(encoded);
+            var _ = readRowCount(in);
+            return in.getVarint();
+        } catch (MalformedBytesException _) {
+            return 0;
+        }
     }
 
     private static int readRowCount(ByteReader in) {
@@ -476,6 +529,6 @@ public final class ReadingBatch {
     }
 
     private boolean hasLongs(int column) {
-        return !isText[column] || schema.mayBeNull(column);
+        return !isText[column] || schema.isTableValue(column);
     }
 }

@@ -79,6 +79,23 @@ class SpillTest {
     }
 
     @Test
+    void aColumnIsAppendedWhileReadingsAreSpilled() {
+        sendSlice(0);
+        sendSlice(1);
+        assertThat(spillFiles(0)).isNotEmpty();
+        String wider = MANIFEST.replace("noise: BIGINT", "noise: BIGINT, volts: BIGINT NULL");
+        simulation.await(cluster.gateway(0)
+                .apply(ManifestCompiler.compile(wider, new Manifest(List.of(), List.of())), false));
+        sendSlice(2);
+        restartAll();
+        for (long slide = first; slide < first + SILENT_SECONDS; slide++) {
+            assertThat(send(slide, 0, METERS * 3 / 4).count(Verdict.DUPLICATE)).isEqualTo(METERS * 3 / 4);
+        }
+        sendSlice(3);
+        assertEverySecondIsWhole();
+    }
+
+    @Test
     void everyCopyIsDamagedSomewhereAndThePowerFails() {
         sendSlice(0);
         sendSlice(1);

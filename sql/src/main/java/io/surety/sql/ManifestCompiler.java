@@ -222,7 +222,7 @@ public final class ManifestCompiler {
         return Upstream.isInner(name)
                 || current.streams().stream()
                         .anyMatch(before -> before.name().equals(name)
-                                && before.schema().hasShapeOf(stream(name).schema()));
+                                && before.schema().canBecome(stream(name).schema()));
     }
 
     private StreamDefinition stream(String name) {

@@ -170,6 +170,7 @@ final class PlanPrinter {
             case AND, OR -> "(%s " + call.operator() + " %s)";
             case IS_NULL -> "(%s IS NULL)";
             case NOT -> "NOT %s";
+            case DECODE -> "%s";
             case ABS, FLOOR, CEIL, SORTABLE -> call.operator() + "(%s)";
             case CASE -> "IF(%s, %s, %s)";
             case COALESCE -> "COALESCE(%s, %s)";

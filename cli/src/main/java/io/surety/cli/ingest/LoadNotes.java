@@ -71,6 +71,13 @@ final class LoadNotes implements Closeable {
         long hash = 0;
         for (int column = 0; column < batch.readings.schema().columns().size(); column++) {
             String[] texts = batch.readings.strings(column);
+            if (column >= batch.readings.schema().requiredColumns()) {
+                // A null leaves it as it was before the column was appended.
+                hash = batch.readings.isNull(row, column)
+                        ? hash
+                        : mix(mix(hash, column), batch.readings.longs(column)[row]);
+                continue;
+            }
             if (texts.length == 0) {
                 hash = mix(hash, batch.readings.longs(column)[row]);
                 continue;

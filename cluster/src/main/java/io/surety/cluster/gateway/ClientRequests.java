@@ -29,6 +29,7 @@ import io.surety.mesh.Links;
 import io.surety.mesh.Method;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
@@ -200,7 +201,7 @@ public final class ClientRequests {
 
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         StreamEntry known = control.map().stream(streamId).orElse(null);
-        if (known != null && known.start() != null) {
+        if (known != null && known.start() != null && hasColumnsOf(known, batch)) {
             return ingest(known, partition, batch, waited);
         }
         return Async.then(
@@ -232,6 +233,10 @@ public final class ClientRequests {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
+        if (!hasColumnsOf(stream, batch)) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "the batch is malformed: it has more columns than the stream");
+        }
         String pushBack = control.map().pushedBack().get(stream.id());
         return waiting.watch(
                 stream,
@@ -240,6 +245,10 @@ public final class ClientRequests {
                 pushBack == null
                         ? router.ingest(stream, partition, batch, waited)
                         : CompletableFuture.failedFuture(new SuretyException(ErrorCode.OVERLOADED, pushBack)));
+    }
+
+    private static boolean hasColumnsOf(StreamEntry stream, byte[] batch) {
+        return ReadingBatch.columnCount(batch) <= stream.schema().columns().size();
     }
 
     /** Completes once every partition judges by a stream's change, with the slide from which all of them do. */

@@ -21,6 +21,7 @@ import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
 import io.surety.mesh.Method;
+import io.surety.protocol.Column;
 import io.surety.query.plan.KeyedPlan;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,11 @@ final class ClusterContext implements PartitionContext {
     @Override
     public List<Terms> terms() {
         return terms;
+    }
+
+    @Override
+    public List<Column> nullable() {
+        return stream.schema().nullable();
     }
 
     @Override

@@ -118,7 +118,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                     if (loss != null) {
                         throw SuretyException.unavailable(loss);
                     }
-                    return partition.ingest(send.batch(), send.stamp());
+                    return partition.withColumnsOf(
+                            List.of(send.batch()), () -> partition.ingest(send.batch(), send.stamp()));
                 }));
         office.serve(PartitionOrders.FENCE, handover::fence);
         PartitionCapture capture = new PartitionCapture(links, loop, blocks.id(), partition);

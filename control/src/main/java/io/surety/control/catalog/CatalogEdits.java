@@ -179,9 +179,10 @@ public final class CatalogEdits {
             throw conflict("streams and tables share their names, and " + stream.name() + " is a "
                     + (stream.schema().ofTable() ? "table" : "stream"));
         }
-        if (!stream.schema().hasShapeOf(wanted.schema())) {
+        if (!stream.schema().canBecome(wanted.schema())) {
             throw conflict("the columns, time, key, sequence, time_unit and time_zone of stream " + stream.name()
-                    + " cannot change; create a stream under a new name");
+                    + " cannot change; create a stream under a new name"
+                    + (stream.schema().ofTable() ? "" : ", or append columns such as `volts: BIGINT NULL`"));
         }
         if (stream.definition().wallClock() && !wanted.wallClock()) {
             throw conflict("stream " + stream.name() + " follows the wall clock, and there is no way back to manual");

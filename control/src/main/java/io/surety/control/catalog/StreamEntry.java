@@ -71,7 +71,7 @@ public record StreamEntry(
 
     /** The schema that it started with, by which a partition's log begins. */
     public StreamSchema firstSchema() {
-        return firstTiming().applyTo(schema());
+        return firstTiming().applyTo(schema().withNullable(List.of()));
     }
 
     public Timetable timetable() {

@@ -3,6 +3,7 @@ package io.surety.ingest.leader;
 import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Timing;
 import io.surety.ingest.machine.RowChecks;
+import io.surety.protocol.Column;
 import io.surety.protocol.FutureDetails;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -29,9 +30,9 @@ final class Details {
     private long lastDay = Long.MIN_VALUE;
     private String lastBeforeStart = "";
 
-    Details(PartitionSpec spec, Timing timing) {
+    Details(PartitionSpec spec, Timing timing, List<Column> nullable) {
         this.timing = timing;
-        schema = timing.applyTo(spec.schema());
+        schema = timing.applyTo(spec.schema().withCoded(nullable));
         checks = new RowChecks(schema);
         String key = nameOf(schema.keyColumns().getFirst());
         conflict = "a reading with this " + (schema.sequenceColumn() < 0 ? "key and time" : "key, time and sequence")

@@ -4,12 +4,13 @@ import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Receipt;
 import io.surety.ingest.Stamp;
 import io.surety.ingest.machine.PartitionMachine;
-import io.surety.ingest.machine.RowChecks;
 import io.surety.platform.Loop;
+import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Admits clients' batches at the leader, and bounds how many await their verdicts. */
@@ -27,15 +28,15 @@ public final class Intake {
 
     public Intake(Loop loop, PartitionMachine machine, Proposer proposer, Borrower borrower) {
         spec = machine.spec();
-        desk = new Submission.Desk(
-                loop, machine, proposer, borrower, new RowChecks(spec.schema()), new Details(spec, machine.timing()));
+        desk = Submission.Desk.of(loop, machine, proposer, borrower, List.of());
     }
 
     /** The reply is completed only on the partition's loop. */
-    public void accept(byte[] batch, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
+    public void accept(
+            byte[] batch, List<Column> nullable, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
             int rows = admit(batch);
-            desk = desk.current();
+            desk = desk.current(nullable);
             int bytes = batch.length;
             count(1, rows, bytes);
             var _ = reply.whenComplete((_, _) -> count(-1, -rows, -bytes));

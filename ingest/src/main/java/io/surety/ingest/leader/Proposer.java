@@ -182,7 +182,8 @@ public final class Proposer {
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
                 context.floor(),
-                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.firstKey());
+                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.firstKey(),
+                machine.lacksAnyOf(context.nullable()) ? context.nullable() : List.of());
         int batches = bytes > 0 ? 1 : 0;
         entriesInFlight++;
         batchesInFlight += batches;

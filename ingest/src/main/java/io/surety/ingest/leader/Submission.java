@@ -10,6 +10,7 @@ import io.surety.ingest.machine.RowChecks;
 import io.surety.ingest.machine.Ruling;
 import io.surety.ingest.machine.Ruling.Finding;
 import io.surety.platform.Loop;
+import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -39,14 +40,28 @@ final class Submission {
             PartitionMachine machine,
             Proposer proposer,
             Borrower borrower,
+            StreamSchema schema,
             RowChecks checks,
             Details details) {
-        /** With the words for the timing that the partition has now. */
-        Desk current() {
+        static Desk of(
+                Loop loop, PartitionMachine machine, Proposer proposer, Borrower borrower, List<Column> nullable) {
+            StreamSchema schema = machine.spec().schema().withCoded(nullable);
+            return new Desk(
+                    loop,
+                    machine,
+                    proposer,
+                    borrower,
+                    schema,
+                    new RowChecks(schema),
+                    new Details(machine.spec(), machine.timing(), nullable));
+        }
+
+        /** With the words for the timing that the partition has now, and the columns that its next entry will give it. */
+        Desk current(List<Column> nullable) {
             return details.timing.equals(machine.timing())
+                            && nullable.size() == schema.nullableColumns().size()
                     ? this
-                    : new Desk(
-                            loop, machine, proposer, borrower, checks, new Details(machine.spec(), machine.timing()));
+                    : of(loop, machine, proposer, borrower, nullable);
         }
     }
 
@@ -83,7 +98,7 @@ final class Submission {
     }
 
     void start(byte[] batch) {
-        SentBatch sent = load(batch);
+        SentBatch sent = load(desk.schema, batch);
         if (desk.checks.hasText()) {
             refuseMalformedKeys(sent);
         }
@@ -94,8 +109,7 @@ final class Submission {
         } else {
             // The loop's buffers serve other batches meanwhile.
             searchSpills(
-                    search,
-                    ReadingBatch.decode(machine.spec().schema(), sent.readings().encode()));
+                    search, ReadingBatch.decode(desk.schema, sent.readings().encode()));
         }
     }
 
@@ -104,7 +118,7 @@ final class Submission {
             return;
         }
         if (search.done()) {
-            SentBatch sent = load(readings.encode());
+            SentBatch sent = load(readings.schema(), readings.encode());
             keepOnly(sent, search.rowsNotFound(readings));
             propose(sent);
             return;
@@ -178,10 +192,9 @@ final class Submission {
         sent.load(sent.readings().select(rows).encode());
     }
 
-    private SentBatch load(byte[] batch) {
-        return BatchBuffers.of(desk.loop.buffers(), machine.spec().schema())
-                .sent()
-                .load(batch);
+    /** Rows that have been through the log may have gained columns. */
+    private SentBatch load(StreamSchema schema, byte[] batch) {
+        return BatchBuffers.of(desk.loop.buffers(), schema).sent().load(batch);
     }
 
     private static int countBefore(long limitMs, long[] timesMs, int rows) {
@@ -296,7 +309,11 @@ final class Submission {
             // The partition may have stopped meanwhile, and its log may be gone.
             if (!reply.isDone()) {
                 desk.proposer.hurry(
-                        machine.ingestOf(load(readings.encode()), stamp, Command.Ingest.AFTER_LOAN, searchedSpills),
+                        machine.ingestOf(
+                                load(readings.schema(), readings.encode()),
+                                stamp,
+                                Command.Ingest.AFTER_LOAN,
+                                searchedSpills),
                         this::ruled,
                         reply::completeExceptionally);
             }

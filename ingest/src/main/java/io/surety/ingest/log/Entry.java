@@ -3,6 +3,7 @@ package io.surety.ingest.log;
 import io.surety.ingest.Formats;
 import io.surety.ingest.Room;
 import io.surety.ingest.Terms;
+import io.surety.protocol.Column;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param version of the format that it was read from
  * @param terms all of the stream's, or none if the leader has no news of them
  * @param answeredBeforeMs the leader has answered every batch that reached it before this time
+ * @param nullable all the stream's columns that may be null, or none if the leader has no news of them
  */
 public record Entry(
         int version,
@@ -22,14 +24,19 @@ public record Entry(
         List<Command> commands,
         long clockMs,
         long floor,
-        long answeredBeforeMs) {
+        long answeredBeforeMs,
+        List<Column> nullable) {
 
     public byte[] encode(int expectedBytes) {
         ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
         Formats.writeTerms(out, terms);
         room.write(out.putBoolean(wallClock));
         Formats.writeList(out, commands, command -> command.write(out));
-        return out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs).toBytes();
+        out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs);
+        if (!nullable.isEmpty()) {
+            Column.writeAll(out, nullable);
+        }
+        return out.toBytes();
     }
 
     public static Entry decode(byte[] encoded) {
@@ -43,6 +50,7 @@ public record Entry(
                 Formats.readList(in, _ -> Command.read(in, version)),
                 in.getLong(),
                 in.getLong(),
-                version < Formats.SETTLED_TERMS ? Long.MAX_VALUE : in.getLong());
+                version < Formats.SETTLED_TERMS ? Long.MAX_VALUE : in.getLong(),
+                in.remaining() > 0 ? Column.readAll(in) : List.of());
     }
 }

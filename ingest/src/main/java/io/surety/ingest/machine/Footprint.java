@@ -13,7 +13,7 @@ final class Footprint {
 
     private final BlockStore store;
     private final LongSupplier mostCachedBytes;
-    private final int bytesPerOpenReading;
+
     private long visitedThrough = Long.MIN_VALUE;
     private int visitedSlides;
     private int entriesSinceVisit;
@@ -24,7 +24,6 @@ final class Footprint {
     Footprint(BlockStore store, LongSupplier mostCachedBytes) {
         this.mostCachedBytes = mostCachedBytes;
         this.store = store;
-        this.bytesPerOpenReading = Room.bytesPerOpenReading(store.schema());
     }
 
     /**
@@ -32,6 +31,7 @@ final class Footprint {
      * searching and sealing them will take.
      */
     long bytes(long openReadings) {
+        int bytesPerOpenReading = Room.bytesPerOpenReading(store.schema());
         active |= openReadings != lastOpenReadings;
         // What has closed or spilled must not stay charged until the next visit.
         openBytes -= Math.max(0, lastOpenReadings - openReadings) * bytesPerOpenReading;

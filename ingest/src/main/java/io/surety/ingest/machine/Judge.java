@@ -65,7 +65,7 @@ final class Judge {
     }
 
     private final PartitionSpec spec;
-    private final StreamSchema schema;
+
     private final BlockStore store;
     private final Spills spills;
     private final Allowances allowances;
@@ -78,9 +78,11 @@ final class Judge {
     private final @Nullable TableHistory table;
     private final Headway headway;
     private final FutureRefusals refusals;
-    private final RowChecks checks;
-    private final long mostWeightOfTile;
+
     private final Cursor[] cursors = new Cursor[CURSORS];
+    private StreamSchema schema;
+    private RowChecks checks;
+    private long mostWeightOfTile;
     private NumberedBatch numbered;
     private ReadingBatch batch;
     private long batchNumber;
@@ -145,7 +147,9 @@ final class Judge {
 
     /** At the leader, turns a client's batch into the bytes for {@link #judge}. See {@link NumberedBatch#encode}. */
     byte[] number(SentBatch sent, long activeAfter) {
-        return BatchBuffers.of(store.buffers(), schema).numbered().encode(sent, store.keys(), activeAfter);
+        return BatchBuffers.of(store.buffers(), sent.readings().schema())
+                .numbered()
+                .encode(sent, store.keys(), activeAfter);
     }
 
     Ruling judge(Command.Ingest command, long clockMs) {
@@ -267,6 +271,14 @@ final class Judge {
     void follow(Entry entry) {
         room = entry.room();
         version = entry.version();
+    }
+
+    /** The store has gained columns, or been restored. */
+    void followColumns() {
+        schema = store.schema();
+        checks = new RowChecks(schema);
+        mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
+        recount();
     }
 
     /** The open slides have changed by other means than a verdict. */

@@ -17,6 +17,7 @@ import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.log.LoanReply;
 import io.surety.ingest.log.SentBatch;
+import io.surety.protocol.Column;
 import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -109,6 +110,10 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     public BlockStore store() {
         return store;
+    }
+
+    public boolean lacksAnyOf(List<Column> nullable) {
+        return nullable.size() > store.schema().nullableColumns().size();
     }
 
     /** Null unless it is a table's. */
@@ -264,6 +269,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         long earlyBefore = early.through();
         unpackedInEntry = 0;
         closesInEntry = 0;
+        if (store.widen(entry.nullable())) {
+            judge.followColumns();
+        }
         holds.follow(entry.version());
         followTiles(entry.version() >= Formats.TILES);
         allowances.learn(entry.terms());
@@ -376,7 +384,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         if (table != null) {
             table.restore(in);
         }
-        judge.recount();
+        judge.followColumns();
         reportSize();
         listener.restored();
     }
@@ -387,12 +395,12 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public long openBytes() {
-        return Room.bytesOf(spec.schema(), 0, judge.openWeight()) + judge.tableBytes();
+        return Room.bytesOf(store.schema(), 0, judge.openWeight()) + judge.tableBytes();
     }
 
     /** The same at every replica. */
     private long neededBytes() {
-        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openWeight()) + judge.tableBytes();
+        return Room.bytesOf(store.schema(), store.keys().weight(), judge.openWeight()) + judge.tableBytes();
     }
 
     private static long readNeededBytes(ByteReader in, int version) {
@@ -512,7 +520,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                 table.takeIn(extract, store);
             } else {
                 for (byte[] batch : extract.batches()) {
-                    ReadingBatch readings = ReadingBatch.decode(spec.schema(), batch);
+                    ReadingBatch readings = ReadingBatch.decode(store.schema(), batch);
                     early.meetAll(readings);
                     store.addAll(readings);
                 }

@@ -3,6 +3,7 @@ package io.surety.ingest.machine;
 import io.surety.ingest.log.NumberedBatch;
 import io.surety.kernels.Kernels;
 import io.surety.protocol.Column;
+import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Spaces;
 import io.surety.protocol.StreamSchema;
@@ -20,15 +21,15 @@ public final class RowChecks {
 
     private static final int MAX_LONG_DIGITS = 18;
 
-    /** A number must lie within ±max, and text within max bytes. */
-    private record Check(int column, boolean text, long max, String detail) {
+    /** A number must lie in [min, max], and text within max bytes. */
+    private record Check(int column, boolean text, long min, long max, String detail) {
         boolean passes(ReadingBatch batch, int row) {
             if (text) {
                 String value = batch.strings(column)[row];
                 return value.length() <= max / 3 || value.getBytes(StandardCharsets.UTF_8).length <= max;
             }
             long value = batch.longs(column)[row];
-            return (value >= -max && value <= max) || batch.isNull(row, column);
+            return (value >= min && value <= max) || batch.isNull(row, column);
         }
 
         boolean passesAll(ReadingBatch batch) {
@@ -37,7 +38,7 @@ public final class RowChecks {
             }
             long[] extremes = new long[2];
             Kernels.best().extremes(batch.longs(column), 0, batch.size(), extremes);
-            return extremes[0] >= -max && extremes[1] <= max;
+            return extremes[0] >= min && extremes[1] <= max;
         }
     }
 
@@ -51,17 +52,21 @@ public final class RowChecks {
             String name = column.name();
             int precision = column.type().precision();
             switch (column.type().kind()) {
-                case TIMESTAMP -> checks.add(new Check(index, false, MAX_TIME_MS, name + ": the time is out of range"));
+                case TIMESTAMP ->
+                    checks.add(new Check(index, false, -MAX_TIME_MS, MAX_TIME_MS, name + ": the time is out of range"));
                 case VARCHAR ->
                     checks.add(new Check(
                             index,
                             true,
+                            0,
                             ReadingBatch.MAX_TEXT_BYTES,
                             name + ": the text is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes"));
                 case DECIMAL -> {
                     if (precision <= MAX_LONG_DIGITS) {
                         long max = BigInteger.TEN.pow(precision).longValueExact() - 1;
-                        checks.add(new Check(index, false, max, name + ": the value does not fit " + column.type()));
+                        long min = index < schema.requiredColumns() ? -max : NullCodes.codeOf(-max);
+                        checks.add(
+                                new Check(index, false, min, max, name + ": the value does not fit " + column.type()));
                     }
                 }
                 case BIGINT, DOUBLE, BOOLEAN -> {}

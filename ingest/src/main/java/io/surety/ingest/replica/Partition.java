@@ -108,7 +108,7 @@ public final class Partition {
 
     /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
-        return withClock((reply, clockMs) -> intake.accept(batch, stamp, clockMs, reply));
+        return withClock((reply, clockMs) -> intake.accept(batch, context.nullable(), stamp, clockMs, reply));
     }
 
     /**
@@ -116,7 +116,12 @@ public final class Partition {
      * them again. That is why sending back does not do it: a node that lost the reply would try again by itself.
      */
     public CompletableFuture<?> forgetRefusals(byte[] batch) {
-        ReadingBatch rows = ReadingBatch.decode(spec.schema(), batch);
+        return withColumnsOf(
+                List.of(batch),
+                () -> forgetRefusals(ReadingBatch.decode(spec.schema().withCoded(context.nullable()), batch)));
+    }
+
+    private CompletableFuture<Object> forgetRefusals(ReadingBatch rows) {
         long[] digests = new long[rows.size()];
         Arrays.setAll(
                 digests, row -> RefusedRows.digestOf(rows, row, machine.store().keys(), HashKeyTable.ABSENT));
@@ -204,7 +209,7 @@ public final class Partition {
 
     /** Closes a child's next slides with its parent's readings. */
     public CompletableFuture<?> takeIn(Extract extract) {
-        return commit(new Command.Import(extract));
+        return withColumnsOf(extract.batches(), () -> commit(new Command.Import(extract)));
     }
 
     /** One of its held slides, for the child that has some keys. Throws unless it has closed early, and fits in an entry. */
@@ -224,7 +229,7 @@ public final class Partition {
     }
 
     public CompletableFuture<?> takeInEarly(EarlySlide slide) {
-        return commit(new Command.ImportEarly(slide));
+        return withColumnsOf(slide.batches(), () -> commit(new Command.ImportEarly(slide)));
     }
 
     /** The last slide that is this partition's, or Long.MAX_VALUE if it has no fence. */
@@ -307,6 +312,17 @@ public final class Partition {
         spillKeeper.stop();
         List.copyOf(unanswered.values())
                 .forEach(reply -> reply.completeExceptionally(unavailable("has stopped on this node")));
+    }
+
+    /** For batches from another node, which may have heard of a new column first. They are then to be sent again, and are not malformed. */
+    public <T> CompletableFuture<T> withColumnsOf(List<byte[]> batches, Supplier<CompletableFuture<T>> work) {
+        int known = spec.schema().columns().size() + context.nullable().size();
+        for (byte[] batch : batches) {
+            if (ReadingBatch.columnCount(batch) > known) {
+                return CompletableFuture.failedFuture(unavailable("has heard of only " + known + " columns"));
+            }
+        }
+        return work.get();
     }
 
     private CompletableFuture<Object> commit(Command command) {

@@ -5,6 +5,7 @@ import io.surety.ingest.PartitionListener;
 import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Terms;
 import io.surety.ingest.machine.PartitionMachine;
+import io.surety.protocol.StreamSchema;
 import io.surety.storage.SlideLog;
 import java.util.List;
 
@@ -44,6 +45,10 @@ public final class ReplayedPartition {
         return machine.tenure().after() == after
                 && machine.tenure().through() == through
                 && machine.store().closedThrough() >= after;
+    }
+
+    public boolean knowsMoreColumnsThan(StreamSchema schema) {
+        return machine.store().schema().columns().size() > schema.columns().size();
     }
 
     public boolean knowsLaterTermsThan(List<Terms> terms) {

@@ -95,7 +95,15 @@ class NumberedBatchTest implements PartitionListener {
 
     private List<Object> apply(List<Command> commands, long second, long floor) {
         byte[] entry = new Entry(
-                        Formats.VERSION, List.of(), false, Room.MOST, commands, second * 1000, floor, Long.MAX_VALUE)
+                        Formats.VERSION,
+                        List.of(),
+                        false,
+                        Room.MOST,
+                        commands,
+                        second * 1000,
+                        floor,
+                        Long.MAX_VALUE,
+                        List.of())
                 .encode(0);
         return ((PartitionMachine.Results) machine.apply(0, entry)).byCommand();
     }

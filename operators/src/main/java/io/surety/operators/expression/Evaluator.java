@@ -1,6 +1,7 @@
 package io.surety.operators.expression;
 
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.NullCodes;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Expression.Constants;
@@ -45,6 +46,7 @@ public final class Evaluator {
             case AND -> connect(first, last, 0);
             case OR -> connect(first, last, 1);
             case NOT -> not(first);
+            case DECODE -> decode(first);
             case SORTABLE -> sortable(first);
             case IS_NULL -> isNull(first);
             case CASE ->
@@ -93,6 +95,19 @@ public final class Evaluator {
         Vector result = booleans().inherit(operand);
         for (int row = 0; row < size; row++) {
             result.numbers()[row] = operand.numbers()[row] ^ 1;
+        }
+        return result;
+    }
+
+    private Vector decode(Vector codes) {
+        Vector result = Vector.allocate(ColumnType.BIGINT, size).inherit(codes);
+        for (int row = 0; row < size; row++) {
+            long value = NullCodes.valueOf(codes.numbers()[row]);
+            if (value != NullCodes.NULL) {
+                result.numbers()[row] = value;
+            } else if (result.hasValue(row)) {
+                result.setNull(row);
+            }
         }
         return result;
     }

@@ -2,6 +2,7 @@ package io.surety.operators.graph;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.block.Block;
@@ -9,6 +10,7 @@ import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Turns a block back into readings with whole keys, which can leave its partition. */
@@ -36,7 +38,7 @@ public final class BlockReadings {
         return batches;
     }
 
-    /** @param stored for each of the batch's columns, its index in the source's schema */
+    /** @param stored for each of the batch's columns, its index in the source's schema, or -1 if that has yet to gain it */
     private static void append(BlockSource source, Tiles tile, int[] stored, ReadingBatch batch) {
         int first = batch.size();
         int rows = tile.size();
@@ -45,7 +47,9 @@ public final class BlockReadings {
         int[] ids = tile.keyIds();
         for (int column = 0; column < stored.length; column++) {
             int keyPosition = source.schema().keyColumns().indexOf(stored[column]);
-            if (keyPosition < 0) {
+            if (stored[column] < 0) {
+                Arrays.fill(batch.longs(column), first, first + rows, NullCodes.codeOf(NullCodes.NULL));
+            } else if (keyPosition < 0) {
                 System.arraycopy(tile.values(stored[column]), 0, batch.longs(column), first, rows);
             } else if (batch.schema().columns().get(column).type().kind() == ColumnType.Kind.VARCHAR) {
                 String[] texts = batch.strings(column);

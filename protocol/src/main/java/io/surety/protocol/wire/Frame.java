@@ -4,6 +4,7 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Sighting;
+import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
@@ -65,7 +66,7 @@ public record Frame(long requestId, Message message) {
                 out.putByte(FIND_ROUTE).putString(find.stream()).putBoolean(find.latestClock());
             case Message.Route found -> {
                 RouteCodec.write(out.putByte(ROUTE), found.route());
-                write(out, found.clock());
+                RouteCodec.writeNullable(write(out, found.clock()), found.route());
             }
             case Message.Ingest ingest -> {
                 out.putByte(INGEST)
@@ -108,7 +109,11 @@ public record Frame(long requestId, Message message) {
             case PONG -> new Message.Pong();
             case HELLO -> new Message.Hello(in.getString());
             case FIND_ROUTE -> new Message.FindRoute(in.getString(), readFlag(in));
-            case ROUTE -> new Message.Route(RouteCodec.read(in), readSighting(in));
+            case ROUTE -> {
+                StreamRoute route = RouteCodec.read(in);
+                Sighting clock = readSighting(in);
+                yield new Message.Route(RouteCodec.readNullable(in, route), clock);
+            }
             case INGEST ->
                 new Message.Ingest(
                         in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes(), readSighting(in), readFlag(in));

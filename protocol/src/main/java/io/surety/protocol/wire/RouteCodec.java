@@ -1,7 +1,6 @@
 package io.surety.protocol.wire;
 
 import io.surety.protocol.Column;
-import io.surety.protocol.ColumnType;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
@@ -20,15 +19,9 @@ final class RouteCodec {
     private RouteCodec() {}
 
     static void write(ByteWriter out, StreamRoute route) {
-        StreamSchema schema = route.schema();
+        StreamSchema schema = route.schema().withNullable(List.of());
         out.putVarint(route.id());
-        writeList(
-                out,
-                schema.columns(),
-                column -> out.putString(column.name())
-                        .putByte(column.type().kind().ordinal())
-                        .putByte(column.type().precision())
-                        .putByte(column.type().scale()));
+        Column.writeAll(out, schema.columns());
         // A client that knows no tables finds this out of range, and so cannot send rows without their nulls.
         out.putVarint(schema.timeColumn()
                 + (schema.ofTable() ? (long) schema.columns().size() : 0));
@@ -53,6 +46,20 @@ final class RouteCodec {
         return new StreamRoute(id, readSchema(in), readTargets(in), readList(in, in::getString));
     }
 
+    /** They end the frame. A client that does not read them sends the other columns, which is enough. */
+    static void writeNullable(ByteWriter out, StreamRoute route) {
+        if (!route.schema().nullable().isEmpty()) {
+            Column.writeAll(out, route.schema().nullable());
+        }
+    }
+
+    static StreamRoute readNullable(ByteReader in, StreamRoute route) {
+        return in.remaining() == 0
+                ? route
+                : new StreamRoute(
+                        route.id(), route.schema().withNullable(Column.readAll(in)), route.partitions(), route.nodes());
+    }
+
     private static List<StreamRoute.Target> readTargets(ByteReader in) {
         List<StreamRoute.Target> targets = new ArrayList<>();
         long from = 0;
@@ -72,12 +79,7 @@ final class RouteCodec {
     }
 
     private static StreamSchema readSchema(ByteReader in) {
-        ColumnType.Kind[] kinds = ColumnType.Kind.values();
-        List<Column> columns = readList(
-                in,
-                () -> new Column(
-                        in.getString(),
-                        new ColumnType(kinds[in.getCount(kinds.length - 1)], in.getByte(), in.getByte())));
+        List<Column> columns = Column.readAll(in);
         int timeAndKind = in.getCount(2 * columns.size() - 1);
         List<Integer> keyColumns = readList(in, () -> in.getCount(columns.size() - 1));
         int sequenceColumn = in.getCount(columns.size()) - 1;

@@ -111,6 +111,12 @@ public sealed interface Expression {
                 });
     }
 
+    /** For an expression over readings, whose columns are never null as they are held. */
+    default boolean canBeNull() {
+        return contains(part -> part.equals(Literal.ofNull(part.type()))
+                || (part instanceof Call call && call.operator() == Operator.DECODE));
+    }
+
     /** Replaces every part, operands first. */
     default Expression rewrite(UnaryOperator<Expression> rule) {
         if (this instanceof Call(Operator operator, List<Expression> operands, ColumnType type)) {

@@ -39,6 +39,8 @@ public enum Operator {
     CASE,
     /** The first operand, or the second where that is null. */
     COALESCE,
+    /** The value or null that a stream's column holds in {@link io.surety.protocol.NullCodes}. */
+    DECODE,
     /** From a DOUBLE to a BIGINT that sorts as it does, or back. */
     SORTABLE,
     /** Between numeric types, rounding half away from zero. */

@@ -69,7 +69,10 @@ public final class Merger {
         MergedBatch batchFor(ReadingBatch readings, int row, int maxRows, boolean continuation) {
             MergedBatch last = unsent.peekLast();
             // A send that straddles two batches would keep the second waiting for the first.
-            if (last == null || last.size() + readings.size() - row > maxRows) {
+            if (last == null
+                    || last.readings.schema().columns().size()
+                            != readings.schema().columns().size()
+                    || last.size() + readings.size() - row > maxRows) {
                 last = new MergedBatch(
                         readings.schema(), Math.clamp(expectedRows + expectedRows / 4, 64, maxRows), continuation);
                 unsent.add(last);

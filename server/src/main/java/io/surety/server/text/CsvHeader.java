@@ -143,7 +143,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
                                         ? " is filled by an option, but is also in "
                                         : " appears twice in ")
                                 + source);
-            } else if (count == 0 && !rows.stamps(column)) {
+            } else if (count == 0 && rows.requires(column) && !rows.stamps(column)) {
                 missing.add(rows.name(column));
             }
         }

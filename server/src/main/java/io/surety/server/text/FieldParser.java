@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import java.math.RoundingMode;
@@ -68,6 +69,11 @@ final class FieldParser {
                 && form.largest != Long.MAX_VALUE
                 && (values[row] > form.largest || values[row] < -form.largest)) {
             return "is out of range for " + form.type;
+        }
+        if (problem == null
+                && values[row] == NullCodes.NULL
+                && column >= batch.schema().requiredColumns()) {
+            return "is out of range for a column that may be null";
         }
         return problem;
     }

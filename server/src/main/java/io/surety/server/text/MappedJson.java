@@ -90,7 +90,7 @@ final class MappedJson {
     private final boolean indexesTop;
 
     /** @param columns the stream's, with null for those that the payload does not fill */
-    MappedJson(MappedMessages owner, TopicMapping mapping, List<@Nullable String> columns) {
+    MappedJson(MappedMessages owner, TopicMapping mapping, List<@Nullable String> columns, int required) {
         this.owner = owner;
         for (int column = 0; column < columns.size(); column++) {
             String name = columns.get(column);
@@ -103,7 +103,13 @@ final class MappedJson {
             }
         }
         conditions = mapping.when().stream().map(Path::of).toList();
-        paths = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
+        // A column that is appended must not change how the others are read.
+        paths = Stream.concat(
+                        conditions.stream(),
+                        fields.stream()
+                                .filter(field -> field.column < required
+                                        || mapping.json().containsKey(columns.get(field.column)))
+                                .flatMap(field -> Stream.ofNullable(field.path)))
                 .toList();
         Set<List<Object>> stars = new HashSet<>();
         starred = paths.stream()
@@ -252,7 +258,7 @@ final class MappedJson {
             rows.setNull(column);
         } else if (json.flawOf(value) != null) {
             rows.refuse(column, source + " " + json.flawOf(value));
-        } else {
+        } else if (rows.requires(column) || !json.isAbsent(value)) {
             rows.refuse(
                     column,
                     source + (json.isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));

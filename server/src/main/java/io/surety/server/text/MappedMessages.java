@@ -37,7 +37,7 @@ public final class MappedMessages {
                     || (mapping.arrivalTime() && inPayload.size() == schema.timeColumn());
             inPayload.add(supplied ? null : column.name());
         }
-        json = new MappedJson(this, mapping, inPayload);
+        json = new MappedJson(this, mapping, inPayload, schema.requiredColumns());
     }
 
     /** As MQTT matches a filter, so that a first level that starts with $ is matched only by name. */

@@ -141,7 +141,7 @@ final class RowBuilder {
 
     /** Those of the row that has been begun; empty if it is invalid. */
     List<Object> values() {
-        return problem != null || filled < columnCount()
+        return problem != null || !unfilled().isEmpty()
                 ? List.of()
                 : readings.valuesOf(reading, IntStream.range(0, columnCount()));
     }
@@ -245,6 +245,11 @@ final class RowBuilder {
         filled++;
     }
 
+    /** If not, a row that leaves it out has null there, whatever else it has: its sender may be older than the column. */
+    boolean requires(int column) {
+        return column < schema.requiredColumns();
+    }
+
     boolean mayBeNull(int column) {
         return column != IGNORED && schema.mayBeNull(column);
     }
@@ -312,10 +317,10 @@ final class RowBuilder {
         }
     }
 
-    /** The names of the columns that the row has not filled so far, with commas between them. */
+    /** The names of the required columns that the row has not filled so far, with commas between them. */
     String unfilled() {
         StringJoiner names = new StringJoiner(", ");
-        for (int column = 0; column < filledIn.length; column++) {
+        for (int column = 0; column < schema.requiredColumns(); column++) {
             if (filledIn[column] != begun) {
                 names.add(name(column));
             }
@@ -324,7 +329,7 @@ final class RowBuilder {
     }
 
     void end() {
-        for (int column = 0; problem == null && filled < columnCount(); column++) {
+        for (int column = 0; problem == null && filled < columnCount() && requires(column); column++) {
             if (filledIn[column] != begun) {
                 fillMissing(column);
             }

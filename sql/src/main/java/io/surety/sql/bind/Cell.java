@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flag false where it is null. The value itself if it is null where it is empty, and null if it never is.
  * @param groupable whether readings may be grouped by it, which makes it a key
+ * @param coded whether it is a stream's, and holds its nulls in {@link io.surety.protocol.NullCodes}
  */
-public record Cell(Input value, @Nullable Input flag, boolean groupable) {
+public record Cell(Input value, @Nullable Input flag, boolean groupable, boolean coded) {
+    Cell(Input value, @Nullable Input flag, boolean groupable) {
+        this(value, flag, groupable, false);
+    }
+
     /** Of {@link FlatRows}. */
     static Cell flat(int column, ColumnType type, boolean nullable) {
         return new Cell(
@@ -25,6 +30,9 @@ public record Cell(Input value, @Nullable Input flag, boolean groupable) {
     }
 
     Expression expression() {
+        if (coded) {
+            return Expression.Call.of(Operator.DECODE, value.type(), value);
+        }
         return Expression.when(
                 value.equals(flag)
                         ? Terms.compare(Operator.NOT_EQUAL, value, new Expression.Literal(null, "", ColumnType.VARCHAR))

@@ -145,8 +145,7 @@ final class Grouping {
     }
 
     private static boolean neverNull(@Nullable Expression overReadings) {
-        return overReadings != null
-                && !overReadings.contains(part -> part.equals(Expression.Literal.ofNull(part.type())));
+        return overReadings != null && !overReadings.canBeNull();
     }
 
     private Expression overKeys(Expression value) {

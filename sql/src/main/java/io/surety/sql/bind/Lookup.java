@@ -57,6 +57,9 @@ final class Lookup {
         for (Field key : sought.keys()) {
             Expression own = equalOf(key, rest, ofWhere);
             ownKey.add(Objects.requireNonNull(cellUnder(own)));
+            if (ownKey.getLast().coded()) {
+                throw new Refusal(key.name() + " cannot be looked up by a stream's column that may be null");
+            }
             soughtKey.add(Objects.requireNonNull(sought.frame().origin().cellOf(key.value())));
             equals.put(shifted(key.value()), own);
         }

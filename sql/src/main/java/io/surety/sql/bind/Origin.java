@@ -42,7 +42,8 @@ public sealed interface Origin {
                     .mapToObj(index -> new Cell(
                             new Input(index, columns().get(index).type()),
                             null,
-                            stream.schema().keyColumns().contains(index)))
+                            stream.schema().keyColumns().contains(index),
+                            stream.schema().mayBeNull(index)))
                     .toList();
         }
 

@@ -100,6 +100,7 @@ final class MappingFields {
     }
 
     private void checkCsv(Entry entry, TopicMapping mapping) {
+        schema.nullable().forEach(column -> unfilled.remove(column.name()));
         if (!mapping.json().isEmpty() || !mapping.when().isEmpty()) {
             throw entry.get("csv").error("cannot go with json or when, which are for JSON payloads");
         } else if (mapping.csv().isEmpty()) {

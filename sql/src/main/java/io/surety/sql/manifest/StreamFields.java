@@ -22,6 +22,7 @@ public final class StreamFields {
     private static final int MAX_COLUMNS = 32;
     private static final int MAX_KEY_COLUMNS = 8;
     private static final int MAX_PRECISION = 18;
+    private static final String NULL = " NULL";
     private static final long MAX_RATE = 1_000_000_000;
     private static final Duration LONGEST = Duration.ofDays(7);
     private static final Duration LONGEST_RETAIN = Duration.ofDays(366);
@@ -34,6 +35,7 @@ public final class StreamFields {
     private static final List<Long> TIME_UNIT_NANOS = List.of(1_000_000_000L, 1_000_000L, 1000L, 1L);
 
     private final List<Column> columns = new ArrayList<>();
+    private final List<Integer> nullable = new ArrayList<>();
     private final List<Integer> identity = new ArrayList<>();
 
     private StreamFields() {}
@@ -79,7 +81,8 @@ public final class StreamFields {
         StreamSchema schema = stream.schema();
         ObjectNode columns = out.putObject("columns");
         schema.columns()
-                .forEach(column -> columns.put(column.name(), column.type().toString()));
+                .forEach(column -> columns.put(
+                        column.name(), column.type() + (schema.nullable().contains(column) ? NULL : "")));
         out.put("time", schema.columns().get(schema.timeColumn()).name());
         ArrayNode key = out.putArray("key");
         schema.keyColumns()
@@ -121,7 +124,7 @@ public final class StreamFields {
     }
 
     private StreamSchema schema(Entry stream, StreamSchema.Kind kind) {
-        readColumns(stream.get("columns"));
+        readColumns(stream.get("columns"), kind);
         if (columns.stream().noneMatch(column -> column.type().equals(ColumnType.TIMESTAMP))
                 && !stream.get("time").isPresent()) {
             throw stream.get("time")
@@ -145,7 +148,8 @@ public final class StreamFields {
                 stream.get("lateness").durationMs(0, LONGEST),
                 stream.get("ahead").durationMs(0, LONGEST, Duration.ofSeconds(10)),
                 stream.get("remember").durationMs(0, LONGEST, Duration.ofMinutes(10)),
-                kind);
+                kind,
+                List.copyOf(nullable));
         checkValues(schema, stream.get("columns"));
         return schema;
     }
@@ -186,7 +190,7 @@ public final class StreamFields {
         return new Outage(below, latenessMs, Outage.Keys.values()[keys.isPresent() ? keys.choice(OUTAGE_KEYS) : 0]);
     }
 
-    private void readColumns(Entry declared) {
+    private void readColumns(Entry declared, StreamSchema.Kind kind) {
         if (declared.entries().isEmpty() || declared.entries().size() > MAX_COLUMNS) {
             throw declared.error("must map 1 to " + MAX_COLUMNS + " column names to their types");
         }
@@ -201,12 +205,21 @@ public final class StreamFields {
             if (columns.stream().anyMatch(other -> other.name().equalsIgnoreCase(name))) {
                 throw column.error("SQL ignores case, so this name is already taken");
             }
-            columns.add(new Column(name, type(column)));
+            String type = column.text().strip().toUpperCase(Locale.ROOT);
+            if (type.endsWith(NULL) && kind == StreamSchema.Kind.TABLE) {
+                throw column.error("leave out NULL: a table's values may always be null, and its time and key never");
+            } else if (type.endsWith(NULL)) {
+                nullable.add(columns.size());
+                type = type.substring(0, type.length() - NULL.length()).strip();
+            }
+            columns.add(new Column(name, type(column, type)));
+            if (!nullable.isEmpty() && nullable.getLast() != columns.size() - 1) {
+                throw column.error("must be NULL too, since the columns that may be null come last");
+            }
         }
     }
 
-    private static ColumnType type(Entry column) {
-        String name = column.text().strip().toUpperCase(Locale.ROOT);
+    private static ColumnType type(Entry column, String name) {
         for (ColumnType type : List.of(ColumnType.TIMESTAMP, ColumnType.BIGINT, ColumnType.VARCHAR)) {
             if (name.equals(type.toString())) {
                 return type;
@@ -232,6 +245,9 @@ public final class StreamFields {
         int index = entry.choice(columns.stream().map(Column::name).toList());
         if (identity.contains(index)) {
             throw entry.error("column " + entry.text() + " is already the time or a key");
+        }
+        if (nullable.contains(index)) {
+            throw entry.error("column " + entry.text() + " is NULL, which only a value may be");
         }
         if (!List.of(allowed).contains(columns.get(index).type())) {
             throw entry.error("column " + entry.text() + " is "

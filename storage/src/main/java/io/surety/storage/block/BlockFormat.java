@@ -13,11 +13,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  *
  * <pre>
  * block = version, rows, number of tiles, each tile's number and end, tiles
- * tile  = firsts, extras, the firsts' keys, the extras' keys, each stored column, milliseconds</pre>
+ * tile  = firsts, extras, the firsts' keys, the extras' keys, each required column, milliseconds, the others</pre>
  *
  * A key's earliest reading is its first, and the others are extras. Rows are the firsts by key, and then the extras by key,
  * time and sequence. Keys are listed in ten bits each, but many firsts' are a bitmap, and a full tile's are left out. The
- * columns are in {@link TileColumn}'s format.
+ * columns are in {@link TileColumn}'s format. A tile ends with the last in which it has a value.
  */
 final class BlockFormat {
     static final int KEY_BITS = 10;

@@ -1,6 +1,7 @@
 package io.surety.storage.block;
 
 import io.surety.platform.Buffers;
+import io.surety.protocol.Column;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
@@ -35,12 +36,17 @@ public final class BlockStore implements BlockSource {
         ALL
     }
 
-    private final StreamSchema schema;
-    private final BlockColumns layout;
+    // The flags of what is written.
+    private static final int PLACING = 1;
+    private static final int WIDENED = 2;
+
     private final long hashSeed;
-    private final Spares spares;
+
     private final LoggedBlocks logged;
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
+    private StreamSchema schema;
+    private BlockColumns layout;
+    private Spares spares;
     private OpenTotals totals = new OpenTotals();
     private HashKeyTable keys;
     private long closedThrough;
@@ -56,7 +62,7 @@ public final class BlockStore implements BlockSource {
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
         spares = new Spares(layout);
-        logged = new LoggedBlocks(layout, log, origin, spares);
+        logged = new LoggedBlocks(layout, log, origin);
         keys = new HashKeyTable(schema, hashSeed);
         closedThrough = origin;
         floor = origin;
@@ -70,6 +76,27 @@ public final class BlockStore implements BlockSource {
     @Override
     public HashKeyTable keys() {
         return keys;
+    }
+
+    /** Takes on any of a stream's columns that may be null which it lacks, and says whether it did. No block or page changes. */
+    public boolean widen(List<Column> nullable) {
+        if (nullable.size() <= layout.nullables()) {
+            return false;
+        }
+        setNullable(nullable);
+        totals = new OpenTotals();
+        for (long slide : open.keySet().toLongArray()) {
+            open.put(slide, counted(open.get(slide).widened(layout, spares)));
+        }
+        return true;
+    }
+
+    private void setNullable(List<Column> nullable) {
+        boolean placing = spares.placing;
+        schema = schema.withCoded(nullable);
+        layout = BlockColumns.of(schema);
+        spares = new Spares(layout);
+        spares.placing = placing;
     }
 
     /** Those of its loop. */
@@ -375,7 +402,7 @@ public final class BlockStore implements BlockSource {
         IntArrays.radixSortIndirect(rows, keyIds, false);
         Tiles tiles = readTiles(slide, keyIds[rows[0]] / Tiles.KEYS, keyIds[rows[rows.length - 1]] / Tiles.KEYS + 1);
         for (int row : rows) {
-            Verdict verdict = tiles.compare(keyIds[row], batch, row);
+            Verdict verdict = tiles.compare(layout, keyIds[row], batch, row);
             if (verdict != null) {
                 onFound.accept(verdict, row);
             }
@@ -391,7 +418,12 @@ public final class BlockStore implements BlockSource {
 
     /** Writes everything but the blocks. */
     public void write(ByteWriter out) {
-        out.putSigned(closedThrough).putSigned(floor).putBoolean(spares.placing);
+        out.putSigned(closedThrough)
+                .putSigned(floor)
+                .putByte((spares.placing ? PLACING : 0) | (layout.nullables() > 0 ? WIDENED : 0));
+        if (layout.nullables() > 0) {
+            Column.writeAll(out, schema.nullable());
+        }
         keys.write(out);
         out.putVarint(open.size());
         open.forEach((slide, readings) -> readings.write(out.putSigned(slide)));
@@ -401,7 +433,9 @@ public final class BlockStore implements BlockSource {
     public void restore(ByteReader in, Kinds kinds) {
         closedThrough = in.getSigned();
         floor = in.getSigned();
-        spares.placing = kinds == Kinds.ALL && in.getBoolean();
+        int flags = kinds == Kinds.ALL ? in.getCount(PLACING | WIDENED) : 0;
+        spares.placing = (flags & PLACING) != 0;
+        setNullable((flags & WIDENED) != 0 ? Column.readAll(in) : List.of());
         keys = HashKeyTable.read(schema, hashSeed, in);
         open.clear();
         totals = new OpenTotals();

@@ -92,6 +92,16 @@ public final class ListedRows {
         }
     }
 
+    /** A copy with nulls in the columns that have been appended. */
+    ListedRows widened(BlockColumns wider) {
+        ListedRows copy = ofSize(wider, size);
+        System.arraycopy(stamps, 0, copy.stamps, 0, size);
+        for (int position = 0; position < columns.length; position++) {
+            System.arraycopy(columns[position], 0, copy.columns[layout.positionIn(wider, position)], 0, size);
+        }
+        return copy;
+    }
+
     void markKeysIn(long[] bits) {
         for (int row = 0; row < size; row++) {
             bits[keyIdAt(row) >>> 6] |= 1L << keyIdAt(row);
@@ -109,12 +119,7 @@ public final class ListedRows {
         if (saved < 0) {
             return null;
         }
-        for (int position = 0; position < layout.valueCount(); position++) {
-            if (columns[position][saved] != batch.longs(layout.stored()[position])[row]) {
-                return Verdict.CONFLICT;
-            }
-        }
-        return Verdict.DUPLICATE;
+        return layout.compareValues(position -> columns[position][saved], batch, row);
     }
 
     long heapBytes() {

@@ -18,17 +18,17 @@ final class LoggedBlocks {
     private final BlockColumns layout;
     private final Supplier<SlideLog> log;
     private final long origin;
-    private final Spares spares;
+
     private final Stretches stretches;
     private final Long2ObjectLinkedOpenHashMap<Block> blocks = new Long2ObjectLinkedOpenHashMap<>();
     private long blockBytes;
     private Runnable onCached = () -> {};
 
-    LoggedBlocks(BlockColumns layout, Supplier<SlideLog> log, long origin, Spares spares) {
+    LoggedBlocks(BlockColumns layout, Supplier<SlideLog> log, long origin) {
         this.layout = layout;
         this.log = log;
         this.origin = origin;
-        this.spares = spares;
+
         stretches = new Stretches(layout, log);
     }
 
@@ -84,7 +84,7 @@ final class LoggedBlocks {
         }
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
         if (bytes == null) {
-            return new SlideReadings(layout, slide, spares).seal(buffers());
+            return new SlideReadings(layout, slide, new Spares(layout)).seal(buffers());
         }
         block = new Block(layout, slide, bytes, buffers());
         cache(slide, block);

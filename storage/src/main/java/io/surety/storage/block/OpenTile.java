@@ -4,6 +4,7 @@ import io.surety.kernels.IntKernels;
 import io.surety.kernels.Kernels;
 import io.surety.storage.HeapSize;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,15 @@ final class OpenTile {
         this.owner = owner;
         lows = new int[columns][];
         highs = new int[columns][];
+    }
+
+    /** Takes the readings of a tile with fewer columns, and their arrays. */
+    void takeOver(OpenTile narrower, IntUnaryOperator newPosition) {
+        System.arraycopy(narrower.present, 0, present, 0, present.length);
+        for (int position = 0; position < narrower.lows.length; position++) {
+            lows[newPosition.applyAsInt(position)] = narrower.lows[position];
+            highs[newPosition.applyAsInt(position)] = narrower.highs[position];
+        }
     }
 
     boolean has(int place) {

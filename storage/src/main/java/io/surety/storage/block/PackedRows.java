@@ -17,14 +17,14 @@ final class PackedRows {
     /** A page's record, its array's header and its place in the list. */
     private static final int PAGE_OVERHEAD_BYTES = 56;
 
-    /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column. */
+    /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column that the stream had by then. */
     record Page(int rows, int firstId, int lastId, byte[] bytes) {
         long heapBytes() {
             return (long) PAGE_OVERHEAD_BYTES + bytes.length;
         }
 
-        /** Into the rows from {@code at} on. */
-        void decode(int[] stamps, long[][] columns, int at) {
+        /** Into the rows from {@code at} on, which must be zeros. */
+        void decode(BlockColumns layout, int[] stamps, long[][] columns, int at) {
             ByteReader in = new ByteReader(bytes);
             long[] ids = new long[rows];
             long[] milliseconds = new long[rows];
@@ -33,8 +33,8 @@ final class PackedRows {
             for (int row = 0; row < rows; row++) {
                 stamps[at + row] = (int) (ids[row] << ListedRows.MILLISECOND_BITS | milliseconds[row]);
             }
-            for (long[] column : columns) {
-                PackedLongs.read(in, column, at, rows);
+            for (int turn = 0; turn < columns.length - (in.remaining() > 0 ? 0 : layout.nullables()); turn++) {
+                PackedLongs.read(in, columns[layout.positionAt(turn, columns.length)], at, rows);
             }
         }
     }
@@ -89,7 +89,7 @@ final class PackedRows {
         rows += spilledRows;
     }
 
-    void addAll(int[] stamps, long[][] columns, int size, boolean mayListKeys) {
+    void addAll(BlockColumns layout, int[] stamps, long[][] columns, int size, boolean mayListKeys) {
         long[] order = new long[size];
         Arrays.setAll(order, row -> (long) (stamps[row] >>> ListedRows.MILLISECOND_BITS) << Integer.SIZE | row);
         Arrays.sort(order);
@@ -108,7 +108,8 @@ final class PackedRows {
                 field[i] = stamps[(int) order[from + i]] & ListedRows.MILLISECOND_MASK;
             }
             PackedLongs.write(out, field, 0, count);
-            for (long[] column : columns) {
+            for (int turn = 0; turn < columns.length; turn++) {
+                long[] column = columns[layout.positionAt(turn, columns.length)];
                 for (int i = 0; i < count; i++) {
                     field[i] = column[(int) order[from + i]];
                 }
@@ -119,11 +120,11 @@ final class PackedRows {
     }
 
     /** Into the first {@link #rows} rows, given all the pages that have spilled. */
-    void decode(List<Page> spilled, int[] stamps, long[][] columns) {
+    void decode(BlockColumns layout, List<Page> spilled, int[] stamps, long[][] columns) {
         int at = 0;
         for (Iterable<Page> part : List.of(spilled, pages)) {
             for (Page page : part) {
-                page.decode(stamps, columns, at);
+                page.decode(layout, stamps, columns, at);
                 at += page.rows;
             }
         }

@@ -157,12 +157,16 @@ final class PlacedRows {
                 || (layout.sequenced() && tile.get(layout.valueCount(), place) != batch.sequenceOf(row))) {
             return null;
         }
-        for (int position = 0; position < layout.valueCount(); position++) {
-            if (tile.get(position, place) != batch.longs(layout.stored()[position])[row]) {
-                return Verdict.CONFLICT;
-            }
-        }
-        return Verdict.DUPLICATE;
+        return layout.compareValues(position -> tile.get(position, place), batch, row);
+    }
+
+    /** Its readings, with nulls in the columns that have been appended. Nothing may use this one afterwards. */
+    PlacedRows widened(BlockColumns wider, Spares ofWider) {
+        PlacedRows heir = new PlacedRows(wider, ofWider);
+        forEachTile((tile, number) -> heir.open(number).takeOver(tile, position -> layout.positionIn(wider, position)));
+        heir.halves.addAll(halves);
+        heir.size = size;
+        return heir;
     }
 
     void markKeysIn(long[] bits) {

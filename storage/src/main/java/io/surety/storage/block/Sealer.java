@@ -215,7 +215,10 @@ final class Sealer {
         values = LongArrays.grow(values, Tiles.KEYS + extras.size(), 0);
         out.putVarint(firsts).putVarint(extras.size());
         writeKeys(firsts);
-        for (int position = 0; position < layout.count(); position++) {
+        int end = 0;
+        for (int turn = 0; turn < layout.count(); turn++) {
+            int position = layout.positionAt(turn, layout.count());
+            int start = out.size();
             if (!anyListed && tile.copyPresent(position, ints)) {
                 codec.write(out, ints, firsts);
             } else if (anyListed || !tile.isZero(position)) {
@@ -224,7 +227,11 @@ final class Sealer {
             } else {
                 TileColumn.writeZeros(out);
             }
+            if (turn < layout.count() - layout.nullables() || !TileColumn.isZeros(out, start)) {
+                end = out.size();
+            }
         }
+        out.resize(end);
     }
 
     private void writeGathered(int rows) {

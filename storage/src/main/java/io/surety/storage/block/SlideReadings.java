@@ -31,7 +31,7 @@ public final class SlideReadings {
     private final BlockColumns layout;
     private final long slide;
     private final Spares spares;
-    private final PackedRows packed = new PackedRows();
+    private final PackedRows packed;
     private PlacedRows placed;
     private ListedRows listed;
     private int expectedRows;
@@ -43,11 +43,24 @@ public final class SlideReadings {
     private @Nullable OpenTotals totals;
 
     SlideReadings(BlockColumns layout, long slide, Spares spares) {
+        this(layout, slide, spares, new PackedRows());
+    }
+
+    private SlideReadings(BlockColumns layout, long slide, Spares spares, PackedRows packed) {
+        this.packed = packed;
         this.layout = layout;
         this.slide = slide;
         this.spares = spares;
         placed = spares.nonePlaced;
         listed = spares.noneListed;
+    }
+
+    /** Its readings, with nulls in the columns that have been appended. Nothing may use this one afterwards. */
+    SlideReadings widened(BlockColumns wider, Spares ofWider) {
+        SlideReadings heir = new SlideReadings(wider, slide, ofWider, packed);
+        heir.placed = placed.tiles() == 0 ? heir.placed : placed.widened(wider, ofWider);
+        heir.listed = listed.size() == 0 ? heir.listed : listed.widened(wider);
+        return heir;
     }
 
     public int size() {
@@ -265,7 +278,7 @@ public final class SlideReadings {
             placed.copyTo(loose);
             listed.copyToEndOf(loose);
         }
-        packedToChange().addAll(loose.stamps(), loose.columns(), loose.size(), mayListKeys);
+        packedToChange().addAll(layout, loose.stamps(), loose.columns(), loose.size(), mayListKeys);
         placed = spares.nonePlaced;
         listed = spares.noneListed;
         return true;
@@ -287,7 +300,7 @@ public final class SlideReadings {
 
     private ListedRows decode(PackedRows.Page page) {
         ListedRows rows = ListedRows.ofSize(layout, page.rows());
-        page.decode(rows.stamps(), rows.columns(), 0);
+        page.decode(layout, rows.stamps(), rows.columns(), 0);
         return rows;
     }
 
@@ -299,7 +312,7 @@ public final class SlideReadings {
     Block seal(List<PackedRows.Page> spilled, Buffers buffers) {
         if (packed.rows() > 0) {
             ListedRows others = ListedRows.ofSize(layout, packed.rows() + listed.size());
-            packed.decode(spilled, others.stamps(), others.columns());
+            packed.decode(layout, spilled, others.stamps(), others.columns());
             listed.copyToEndOf(others);
             return sealWith(others, buffers);
         }

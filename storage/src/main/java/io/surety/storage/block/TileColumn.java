@@ -69,6 +69,11 @@ public final class TileColumn {
         out.putByte(0).putSigned(0);
     }
 
+    /** Whether the column that was written from some place on has only zeros. */
+    static boolean isZeros(ByteWriter out, int start) {
+        return out.reserve(0)[start] == 0 && out.reserve(0)[start + 1] == 0;
+    }
+
     public void read(ByteReader in, long[] into, int count) {
         int kind = in.getByte();
         if (kind == ZEROS) {

@@ -27,7 +27,9 @@ public final class Tiles {
     private static final int[] PLACES =
             IntStream.range(0, KEYS + IntKernels.SPARE).toArray();
 
+    /** A column that can be null follows the time, if the tile has it. So a cursor can read one that was appended after it was made. */
     private final BlockColumns layout;
+
     private final long slide;
     private final BlockFormat.Directory directory;
     private final int firstIndex;
@@ -39,10 +41,12 @@ public final class Tiles {
     private final int offset;
     private final TileColumn codec = new TileColumn();
     private final long[] present = new long[WORDS];
-    private final long[][] columns;
+    private long[][] columns;
 
-    /** For each column, and last for the ids, whether its array is of this tile. */
-    private final boolean[] decoded;
+    /** For each column, whether its array is of this tile. */
+    private boolean[] decoded;
+
+    private boolean idsDecoded;
 
     private int[] keyIds = IntArrays.EMPTY_ARRAY;
     private long[] extraKeys = LongArrays.EMPTY_ARRAY;
@@ -62,16 +66,16 @@ public final class Tiles {
             int endIndex,
             byte[] bytes,
             int offset) {
-        this.layout = layout;
+        this.layout = layout.withoutNullables();
         this.slide = slide;
         this.directory = directory;
         this.firstIndex = firstIndex;
         this.endIndex = endIndex;
         this.bytes = bytes;
         this.offset = offset;
-        columns = new long[layout.count()][];
+        columns = new long[this.layout.count()][];
         Arrays.fill(columns, LongArrays.EMPTY_ARRAY);
-        decoded = new boolean[columns.length + 1];
+        decoded = new boolean[columns.length];
         index = firstIndex - 1;
     }
 
@@ -106,28 +110,39 @@ public final class Tiles {
 
     /** Each row's id in the partition's {@link KeyTable}. */
     public int[] keyIds() {
-        if (!decoded[columns.length]) {
+        if (!idsDecoded) {
             keyIds = IntArrays.grow(keyIds, size + IntKernels.SPARE, 0);
             int firstId = number() * KEYS;
             var _ = IntKernels.best().compress(PLACES, KEYS, present, firstId, keyIds, 0);
             for (int row = firsts; row < size; row++) {
                 keyIds[row] = firstId + (int) extraKeys[row - firsts];
             }
-            decoded[columns.length] = true;
+            idsDecoded = true;
         }
         return keyIds;
     }
 
     /** Each row's value in a column that is not a key, by its index in the schema. */
     public long[] values(int column) {
-        return columnAt(layout.positionOf(column));
+        if (column < layout.required()) {
+            return columnAt(layout.positionOf(column));
+        }
+        int position = layout.count() + column - layout.required();
+        if (position >= columns.length) {
+            columns = Arrays.copyOf(columns, position + 1);
+            Arrays.fill(columns, decoded.length, columns.length, LongArrays.EMPTY_ARRAY);
+            decoded = Arrays.copyOf(decoded, columns.length);
+        }
+        return columnAt(position);
     }
 
     /** Such a column in a form that is far quicker to count and compare, or null if it has none. It holds one at a time. */
     public @Nullable NarrowColumn narrow(int column) {
         if (narrowed != column) {
             narrowed = NONE;
-            fits = column != layout.timeColumn() && narrow.read(readerAt(layout.positionOf(column)), size);
+            fits = column != layout.timeColumn()
+                    && column < layout.required()
+                    && narrow.read(readerAt(layout.positionOf(column)), size);
             narrowed = column;
         }
         return fits ? narrow : null;
@@ -135,7 +150,7 @@ public final class Tiles {
 
     /** DUPLICATE or CONFLICT if one of these tiles holds the identity of a row, otherwise null. Moves the cursor. */
     @Nullable
-    Verdict compare(int keyId, ReadingBatch batch, int row) {
+    Verdict compare(BlockColumns known, int keyId, ReadingBatch batch, int row) {
         int word = keyId % KEYS / Long.SIZE;
         if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
             return null;
@@ -147,12 +162,8 @@ public final class Tiles {
         if (saved < 0) {
             return null;
         }
-        for (int position = 0; position < layout.valueCount(); position++) {
-            if (columnAt(position)[saved] != batch.longs(layout.stored()[position])[row]) {
-                return Verdict.CONFLICT;
-            }
-        }
-        return Verdict.DUPLICATE;
+        int found = saved;
+        return known.compareValues(position -> values(known.stored()[position])[found], batch, row);
     }
 
     private int findExtra(int key, ReadingBatch batch, int row) {
@@ -184,6 +195,7 @@ public final class Tiles {
             return false;
         }
         Arrays.fill(decoded, false);
+        idsDecoded = false;
         narrowed = NONE;
         ByteReader in = new ByteReader(bytes);
         in.skip(directory.startAt(index) - offset);
@@ -218,7 +230,12 @@ public final class Tiles {
     private long[] columnAt(int position) {
         if (!decoded[position]) {
             long[] values = arrayFor(position);
-            codec.read(readerAt(position), values, size);
+            ByteReader in = readerAt(position);
+            if (has(position, in)) {
+                codec.read(in, values, size);
+            } else {
+                Arrays.fill(values, 0, size, 0);
+            }
             long startMs = BlockColumns.startMs(slide);
             for (int row = position == layout.timePosition() ? 0 : size; row < size; row++) {
                 values[row] += startMs;
@@ -233,10 +250,15 @@ public final class Tiles {
         return columns[position];
     }
 
+    /** Whether the tile has a column, given a reader at the end of those before it. */
+    private boolean has(int position, ByteReader in) {
+        return position < layout.count() || in.skip(0) < directory.startAt(index + 1) - offset;
+    }
+
     private ByteReader readerAt(int position) {
         ByteReader in = new ByteReader(bytes);
         in.skip(columnsStart);
-        for (int before = 0; before < position; before++) {
+        for (int before = 0; before < position && has(before, in); before++) {
             codec.skip(in, size);
         }
         return in;

@@ -91,7 +91,8 @@ class BlockFormatTest {
                 Verdict loose = open.compareLoose(id, batch, row);
                 assertThat(loose != null ? loose : new PackedSearch(new BitSet()).compare(open, id, batch, row))
                         .isEqualTo(row < saved ? ifSaved : null);
-                assertThat(closed.compare(id, batch, row)).isEqualTo(row < saved ? ifSaved : null);
+                assertThat(closed.compare(BlockColumns.of(batch.schema()), id, batch, row))
+                        .isEqualTo(row < saved ? ifSaved : null);
             }
         });
     }
