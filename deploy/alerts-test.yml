@@ -84,3 +84,14 @@ tests:
           - {labels: '{alertname="SuretyStreamRefusing", reason="invalid"}', value: 1}
           - {labels: '{alertname="SuretyRequestsFailing", reason="overloaded"}', value: 1}
           - {labels: '{alertname="SuretyRequestsFailing", reason="not_found"}', value: 1}
+
+  - name: a webhook that soon recovers is no alert
+    interval: 1m
+    input_series:
+      - {series: 'surety_webhook_state{job="surety", instance="a", webhook="blip", state="failing"}', values: 1 stale}
+      - {series: 'surety_webhook_state{job="surety", instance="a", webhook="dead", state="failing"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, webhook) (count_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SuretyWebhookFailing", webhook="dead"}', value: 1}

@@ -106,6 +106,14 @@ groups:
           summary: One batch in a hundred waits over half a second for its verdicts
           description: Look for a slow disk or a node short of CPU.
 
+      - alert: SuretyWebhookFailing
+        expr: max by (job, webhook) (surety_webhook_state{state=~"failing|behind"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Webhook {{ $labels.webhook }} is failing or behind"
+          description: "`surety status` gives the cause. Results that pass the task's retain unsent are missed."
+
       - alert: SuretyDiskFilling
         expr: surety_disk_free_bytes < 1e9 or predict_linear(surety_disk_free_bytes[30m], 4 * 3600) < 0
         for: 10m
