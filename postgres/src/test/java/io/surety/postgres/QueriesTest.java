@@ -37,6 +37,11 @@ class QueriesTest extends Fixture {
             window_end in ('2027-01-15 08:00:20Z', '2027-01-15 08:00:50Z') | 20-20 50-50
             window_end = (select max(window_end) from loads) | 99-99 99-99
             window_end > (select max(window_end) from loads) - interval '5 s' | 99-99 95-99
+            window_end >= to_timestamp(1800000050500 / 1000) | 50-99
+            window_end::date = '2027-01-15' and window_end >= '2027-01-15 08:01:00Z' | 60-99
+            extract(epoch from window_end)::bigint % 10 = 0 and extract(hour from window_end) = 8 and window_end::timestamp::time > '07:00' | 10-99
+            7 / 2 = 3 | 10-99
+            home = (7 / 2)::bigint | 10-99/3
             home = 3 | 10-99/3
             home = 3 and extract(epoch from window_end) between 1800000020 and 1800000030.5 | 20-30/3
             home = 3 and name = 'it''s 3' | 10-99/3/it's 3
@@ -67,6 +72,13 @@ class QueriesTest extends Fixture {
     }
 
     @Test
+    void theNewestTimeCanBeJoinedWith() throws SQLException {
+        assertThat(ask("with n as (select max(window_end) as t from loads)"
+                        + " select count(*) from loads join n on window_end > t - interval '5 s'"))
+                .containsExactly("50");
+    }
+
+    @Test
     void aCommonTableHidesATask() throws SQLException {
         assertThat(ask("with loads(window_end) as (values (5)) select (select max(window_end) from loads)"))
                 .containsExactly("5");
@@ -78,6 +90,11 @@ class QueriesTest extends Fixture {
                 ">= '2027-01-15 08:00:09Z'",
                 "< '2027-01-15 08:00:10Z'",
                 "= '2020-01-01'",
+                "is not distinct from '2020-01-01'",
+                "::date = '2020-01-01'",
+                "at time zone 'Europe/Berlin' < '2020-01-01'",
+                "> (select timestamptz '2020-01-01')",
+                "in (select to_timestamp(i) from generate_series(1, 9) i)",
                 "> '2020-01-01' union all select 1 from loads"
             })
     void aRangeThatIsGoneIsAnError(String range) {
@@ -86,7 +103,13 @@ class QueriesTest extends Fixture {
 
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
-            7 / 2, 7.0 / 2 @ 3|3.5
+            7 / 2, 7.0 / 2, 7/-2, -7 % 2 @ 3|3.5|-3|-1
+            sum(9 / home) from loads where home <> 0 and 9 / home > 1 @ 1620
+            sum(home)::numeric / count(*), sum(home)::bigint / count(*) from loads @ 4.5|4
+            extract(second from max(seen)), date_part('Minute', max(seen)) / 2 from loads @ 38.250000|0.5
+            percentile_cont(0.5) within group (order by abs(load) desc) from loads @ 4.5545
+            numeric '1.23456' = 1.23456, float '16777217' @ t|16777217
+            'a_b' like lower('A\\_B'), 'a_b' not ilike 'A\\_' || 'B', ~5 @ t|f|-6
             0.123456::numeric = 0.123456, cast(16777217 as float) @ t|16777217
             'abc' ~ 'b', 'abc' !~ '^b', 'abc' ~* 'B', 'abc' ~~ 'b' @ t|t|t|f
             /* a /* nested ' */ one */ 'a;''b', $x$it's$x$, E'a\\'b' -- ; @ a;'b|it's|a'b
@@ -97,6 +120,19 @@ class QueriesTest extends Fixture {
             """)
     void meansWhatPostgreSqlMeans(String terms, String row) throws SQLException {
         assertThat(ask("select " + terms)).containsExactly(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            min(load / home) from loads @ 22000
+            sum(mod(1, home)) from loads @ 22000
+            sum(home) / count(*) from loads @ 0A000
+            count(*) from loads where load > '2.0505' @ 22000
+            count(*) from loads where home in ('1', '2.6') @ 22000
+            max(window_end) at time zone 'BST' from loads @ 22023
+            """)
+    void failsWhereDuckDbWouldGiveAnotherAnswer(String terms, String state) {
+        refused("select " + terms, state);
     }
 
     @Test
@@ -126,6 +162,7 @@ class QueriesTest extends Fixture {
         Path file = Files.writeString(dir.resolve("a.csv"), "a\n1\n");
         refused("select * from '" + file + "'", "42501");
         refused("select (select count(*) from read_text('" + file + "'))", "42501");
+        refused("select * from (summarize '" + file + "')", "42501");
         refused("select * from query('select 1')", "42501");
         refused("select * from enable_logging()", "42501");
         refused("select getenv('PATH')", "42000");

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 record Box(long from, long until, Map<Integer, String> values) {
     static final Box ALL = new Box(Slice.OLDEST, Long.MAX_VALUE, Map.of());
 
+    /** A range whose ends cannot be told. It starts before any result, so it needs all of them, or a start beside it. */
+    static final Box UNCLEAR = new Box(-(1L << 41), Long.MAX_VALUE, Map.of());
+
     private static final long MAX_BOXES = 1024;
 
     /** For each key the node goes through the results again, so with more it is cheaper to read all rows once. */

@@ -29,7 +29,7 @@ public final class Database implements AutoCloseable {
     private static final int MAX_ROWS = 1_000_000;
 
     private static final Pattern NEWEST = Pattern.compile(
-            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)( as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
+            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
     private static final Pattern COMMON_TABLE =
             Pattern.compile("([\\w\"]++) ?(?:\\([^()]*+\\) ?)?as ?(?:not )?(?:materialized ?)?\\(");
     private static final Pattern NAMED_AFTER =
@@ -108,7 +108,8 @@ public final class Database implements AutoCloseable {
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
-            PlanFilters.wanted(sandbox.plans(sql))
+            Mismatches.refuseIn(sandbox.plans(sql, false));
+            PlanFilters.wanted(sandbox.plans(sql, true))
                     .forEach((task, boxes) -> reads.want(catalog.table(task).orElseThrow(), boxes));
             if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
@@ -128,7 +129,7 @@ public final class Database implements AutoCloseable {
     /** The usual way to ask for the newest result would read all of them, twice. */
     private String withNewest(SqlText query, Reading reads) {
         return NEWEST.matcher(query.code()).replaceAll(found -> {
-            String task = query.plain(found.group(2));
+            String task = query.plain(found.group(1));
             boolean isTask = catalog.table(task).isPresent()
                     && COMMON_TABLE
                             .matcher(query.code())
@@ -143,7 +144,7 @@ public final class Database implements AutoCloseable {
                     .substring(Math.max(0, found.start() - 12), found.start())
                     .matches(".*([=<>]|\\bbetween|\\band) ?\\( ?");
             String time = "to_timestamp(" + newest.getAsLong() + ")";
-            return compared ? time : "select " + time + (found.group(1) == null ? " as max" : "$1");
+            return compared ? time : "$0 where window_end = " + time;
         });
     }
 

@@ -3,6 +3,7 @@ package io.surety.postgres.engine;
 import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlState;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Respells the parts of PostgreSQL's SQL that DuckDB lacks, or would take to mean something else. */
@@ -11,10 +12,19 @@ final class Dialect {
         Rule(String pattern, String replacement) {
             this(Pattern.compile(pattern), replacement);
         }
+
+        /** In a cast of either form, or before a constant. */
+        static Rule ofType(String names, String replacement) {
+            return new Rule(
+                    "(:: ?)(?:T)\\b(?! ?\\()|( as )(?:T)(?= ?\\))|\\b(?:T)(?= ?')".replace("T", names),
+                    "$1$2" + replacement);
+        }
     }
 
-    /** What may stand between two brackets, with up to two more levels of them. */
-    private static final String ARGUMENTS = "(?:[^()]|\\((?:[^()]|\\((?:[^()]|\\([^()]*+\\))*+\\))*+\\))*+";
+    /** One character, or all of a pair of brackets with up to two more levels in it. */
+    private static final String PIECE = "(?:[^()]|\\((?:[^()]|\\((?:[^()]|\\([^()]*+\\))*+\\))*+\\))";
+
+    private static final String ARGUMENTS = PIECE + "*+";
 
     private static final List<Rule> RULES = List.of(
             // The views of catalog.sql are found before DuckDB's own.
@@ -23,16 +33,16 @@ final class Dialect {
             new Rule("\\boperator ?\\(([^\\w()]++)\\)", " $1 "),
             new Rule(" collate default\\b", ""),
             new Rule("('\\d+'):: ?regclass\\b", "to_regclass($1)"),
+            // Whole numbers give a whole quotient. DuckDB's setting for that changes the run, but not the plan shown.
+            new Rule("/+", " // "),
             // DuckDB's would have three decimal places, and single precision.
-            new Rule("(:: ?)(numeric|decimal)\\b(?! ?\\()|( as )(numeric|decimal)(?= ?\\))", "$1$3decimal(38,12)"),
-            new Rule("(:: ?)float\\b(?! ?\\()|( as )float(?= ?\\))", "$1$2double"),
-            // DuckDB's patterns must match the whole text.
-            new Rule("(?<!~)~\\* ?('\\d+'|[\\w.\"]++(\\(" + ARGUMENTS + "\\))?)", "~ pg_anywhere_in_any_case($1)"),
+            Rule.ofType("numeric|decimal|dec", "decimal(38,12)"),
+            Rule.ofType("float", "double"),
+            // DuckDB's would cut the answer to the column's decimal places.
             new Rule(
-                    "(?<!~)~ ?(?!pg_anywhere)('\\d+'|[\\w.\"]++(\\(" + ARGUMENTS + "\\))?|\\(" + ARGUMENTS + "\\))",
-                    "~ pg_anywhere($1)"),
-            // DuckDB has no escape unless it is given one.
-            new Rule("\\bi?like ?'\\d+'(?! ?(escape|\\|\\||::))", "$0 escape chr(92)"),
+                    "(\\bpercentile_cont ?\\(" + ARGUMENTS + "\\) ?within group ?\\( ?order by)(" + PIECE
+                            + "+?)(?=( asc| desc)?( nulls \\w+)? ?\\))",
+                    "$1($2)::double"),
             // As a list of constants, it picks the keys to read.
             new Rule("(?<![<>!])= ?any ?\\( ?array ?\\[([^\\[\\]]++)\\] ?\\)", " in ($1)"),
             // Grafana reads the search path from a function that stands for a table.
@@ -46,10 +56,14 @@ final class Dialect {
     private static final Pattern ARRAY_AS_TEXT =
             Pattern.compile("(?<=\\b(?:any|all) ?\\( ?)'\\d+'(?= ?\\))|'\\d+'(?=:: ?\\w+\\[\\])");
 
+    private static final Pattern PART_OF_TIME =
+            Pattern.compile("\\bextract ?\\( ?[\\w']+ from\\b|\\bdate_part ?\\( ?'\\d+' ?,");
+
     private Dialect() {}
 
     static String translate(SqlText given) {
-        SqlText statement = given.replace(ARRAY_AS_TEXT, text -> Literals.array(given.plain(text)));
+        SqlText withArrays = given.replace(ARRAY_AS_TEXT, text -> Literals.array(given.plain(text)));
+        SqlText statement = withArrays.replace(PART_OF_TIME, opening -> partOfTime(opening, withArrays));
         String code = statement.code();
         if (code.contains("similar to")) {
             throw SqlState.NOT_SUPPORTED.because("SIMILAR TO is not supported: use LIKE or ~");
@@ -58,5 +72,15 @@ final class Dialect {
             code = rule.pattern.matcher(code).replaceAll(rule.replacement);
         }
         return statement.spell(code);
+    }
+
+    /** Respells a call as far as the time that it takes. */
+    private static String partOfTime(String opening, SqlText statement) {
+        String part = statement.plain(opening.replaceFirst(".*\\( ?([\\w']+).*", "$1"));
+        return switch (part.toLowerCase(Locale.ROOT)) {
+            case "epoch", "julian" -> statement.spell(opening);
+            case "second", "seconds", "sec", "s" -> "\"extract\"(";
+            default -> "\"extract\"(" + Literals.quote(part) + ",";
+        };
     }
 }

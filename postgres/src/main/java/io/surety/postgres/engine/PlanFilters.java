@@ -1,5 +1,9 @@
 package io.surety.postgres.engine;
 
+import static io.surety.postgres.engine.Plans.is;
+import static io.surety.postgres.engine.Plans.text;
+import static io.surety.postgres.engine.Plans.typeOfConstant;
+
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -7,18 +11,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the rows that a query can use, in DuckDB's optimized plan. There constants are folded, and each filter is near
- * its scan. The filters still run, so whatever is not understood here only costs time.
+ * its scan. The filters still run, so whatever is not understood here only costs time, unless it is a range of time: that might
+ * reach into results that are gone, and is marked as {@link Box#UNCLEAR}.
  *
  * @param input the operator whose columns the conditions refer to
  */
 record PlanFilters(JsonNode input) {
     private static final List<Box> ALL = List.of(Box.ALL);
+    private static final List<Box> UNCLEAR = List.of(Box.UNCLEAR);
     private static final BigDecimal FAR_SECONDS = BigDecimal.valueOf(1L << 40);
+
+    /** A range of what one of these makes of a time is a range of time, which a range of its hour or weekday is not. */
+    private static final Pattern KEEPS_ORDER = Pattern.compile(
+            "timezone|epoch.*|to_timestamp|date_trunc|time_bucket|age|year|floor|ceil|ceiling|round|trunc|[-+*/]+");
 
     /** By task. */
     static Map<String, List<Box>> wanted(JsonNode plans) {
@@ -28,22 +39,39 @@ record PlanFilters(JsonNode input) {
     }
 
     private static void visit(JsonNode operator, List<Box> used, Map<String, List<Box>> wanted) {
-        if (is(operator, "type", "LOGICAL_GET") && is(operator, "name", ResultsFunction.NAME)) {
+        if (isScan(operator)) {
             wanted.computeIfAbsent(operator.at("/parameters/0/value").asString(""), _ -> new ArrayList<>())
                     .addAll(used);
         }
-        for (JsonNode child : operator.path("children")) {
-            List<Box> passing = switch (operator.path("type").asString("")) {
+        JsonNode children = operator.path("children");
+        for (int side = 0; side < children.size(); side++) {
+            JsonNode child = children.get(side);
+            List<Box> passing = switch (text(operator, "type")) {
                 case "LOGICAL_FILTER" -> Box.both(used, new PlanFilters(child).all(operator.path("expressions")));
                 case "LOGICAL_PROJECTION" -> used;
+                case "LOGICAL_COMPARISON_JOIN" -> new PlanFilters(child).joining(operator, side);
                 default -> ALL;
             };
             visit(child, passing, wanted);
         }
     }
 
-    private static boolean is(JsonNode node, String field, String value) {
-        return node.path(field).asString("").equals(value);
+    private static boolean isScan(JsonNode operator) {
+        return is(operator, "type", "LOGICAL_GET") && is(operator, "name", ResultsFunction.NAME);
+    }
+
+    /** A subquery or a series of times that reads no task gives a range, but not before it runs. */
+    private List<Box> joining(JsonNode join, int side) {
+        boolean byTime = join.path("conditions")
+                .valueStream()
+                .anyMatch(condition -> followsTime(condition.path(side == 0 ? "left" : "right")));
+        return byTime && Plans.within(join.path("children").path(1 - side)).noneMatch(PlanFilters::mayGiveResults)
+                ? UNCLEAR
+                : ALL;
+    }
+
+    private static boolean mayGiveResults(JsonNode operator) {
+        return isScan(operator) || is(operator, "type", "LOGICAL_CTE_REF") || is(operator, "type", "LOGICAL_DELIM_GET");
     }
 
     private List<Box> all(Iterable<JsonNode> conditions) {
@@ -58,7 +86,7 @@ record PlanFilters(JsonNode input) {
         JsonNode left = condition.path("left");
         JsonNode right = condition.path("right");
         JsonNode children = condition.path("children");
-        return switch (condition.path("type").asString("")) {
+        return switch (text(condition, "type")) {
             case "CONJUNCTION_AND" -> all(children);
             case "CONJUNCTION_OR" ->
                 children.valueStream().flatMap(child -> passing(child).stream()).toList();
@@ -67,7 +95,7 @@ record PlanFilters(JsonNode input) {
                         .skip(1)
                         .flatMap(item -> equal(children.path(0), item).stream())
                         .toList();
-            case "COMPARE_EQUAL" -> equal(left, right);
+            case "COMPARE_EQUAL", "COMPARE_NOT_DISTINCT_FROM" -> equal(left, right);
             case "COMPARE_LESSTHAN" -> ordered(left, right, false);
             case "COMPARE_LESSTHANOREQUALTO" -> ordered(left, right, true);
             case "COMPARE_GREATERTHAN" -> ordered(right, left, false);
@@ -87,8 +115,10 @@ record PlanFilters(JsonNode input) {
     }
 
     private List<Box> equal(JsonNode term, JsonNode constant) {
-        JsonNode value = constant.at("/value/value");
-        if (columnOf(term) >= 0 && Set.of("BIGINT", "VARCHAR").contains(typeOf(constant)) && !value.isMissingNode()) {
+        JsonNode value = Plans.valueOf(constant);
+        if (columnOf(term) >= 0
+                && Set.of("BIGINT", "VARCHAR").contains(typeOfConstant(constant))
+                && !value.isMissingNode()) {
             return List.of(new Box(Box.ALL.from(), Box.ALL.until(), Map.of(columnOf(term), value.asString())));
         }
         return Box.both(ordered(term, constant, true), ordered(constant, term, true));
@@ -97,7 +127,9 @@ record PlanFilters(JsonNode input) {
     private List<Box> ordered(JsonNode low, JsonNode high, boolean orEqual) {
         BigDecimal bound = isTime(low) ? seconds(high) : isTime(high) ? seconds(low) : null;
         if (bound == null) {
-            return ALL;
+            boolean isRange = (followsTime(low) && is(high, "type", "VALUE_CONSTANT"))
+                    || (followsTime(high) && is(low, "type", "VALUE_CONSTANT"));
+            return isRange ? UNCLEAR : ALL;
         }
         long floor = bound.setScale(0, RoundingMode.FLOOR).longValue();
         long ceiling = bound.setScale(0, RoundingMode.CEILING).longValue();
@@ -112,22 +144,31 @@ record PlanFilters(JsonNode input) {
         return columnOf(is(term, "name", "epoch") ? term.at("/children/0") : term) == TableColumn.TIME;
     }
 
+    /** Whether it is window_end, or rises or falls with it. */
+    private boolean followsTime(JsonNode term) {
+        if (is(term, "expression_class", "BOUND_CAST")) {
+            return !text(term.path("return_type"), "id").matches("TIME( .*)?") && followsTime(term.path("child"));
+        } else if (is(term, "type", "BOUND_REF") && is(input, "type", "LOGICAL_PROJECTION")) {
+            return new PlanFilters(input.at("/children/0"))
+                    .followsTime(
+                            input.path("expressions").path(term.path("index").asInt(0)));
+        }
+        return KEEPS_ORDER.matcher(text(term, "name")).matches()
+                ? term.path("children").valueStream().anyMatch(this::followsTime)
+                : columnOf(term) == TableColumn.TIME;
+    }
+
     private static @Nullable BigDecimal seconds(JsonNode constant) {
-        JsonNode value = constant.at("/value/value");
-        boolean micros = typeOf(constant).equals("TIMESTAMP WITH TIME ZONE");
+        JsonNode value = Plans.valueOf(constant);
+        boolean micros = typeOfConstant(constant).equals("TIMESTAMP WITH TIME ZONE");
         return value.isNumber()
-                        && (micros || (typeOf(constant).equals("DOUBLE") && Double.isFinite(value.doubleValue())))
+                        && (micros
+                                || (typeOfConstant(constant).equals("DOUBLE") && Double.isFinite(value.doubleValue())))
                 ? value.decimalValue()
                         .movePointLeft(micros ? 6 : 0)
                         .min(FAR_SECONDS)
                         .max(FAR_SECONDS.negate())
                 : null;
-    }
-
-    private static String typeOf(JsonNode constant) {
-        return is(constant, "type", "VALUE_CONSTANT")
-                ? constant.at("/value/type/id").asString("")
-                : "";
     }
 
     /** The table's column that a term is, or -1. */
@@ -137,7 +178,7 @@ record PlanFilters(JsonNode input) {
 
     private int columnAt(int index) {
         PlanFilters below = new PlanFilters(input.at("/children/0"));
-        return switch (input.path("type").asString("")) {
+        return switch (text(input, "type")) {
             case "LOGICAL_GET" ->
                 input.path("column_indexes")
                         .path(input.path("projection_ids").path(index).asInt(index))

@@ -59,8 +59,19 @@ public final class Reading implements AutoCloseable {
                 .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
                 .filter(needed -> needed < last)
                 .min()
-                .ifPresent(needed -> source.requireRetained(table.name(), needed));
+                .ifPresent(needed -> requireRetained(table.name(), needed));
         slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
+    }
+
+    private void requireRetained(String task, long from) {
+        try {
+            source.requireRetained(task, from);
+        } catch (SqlFailure failure) {
+            throw from == Box.UNCLEAR.from() && failure.state() == SqlState.GONE
+                    ? SqlState.GONE.because(
+                            "add a start like window_end >= '...', with no cast or subquery, since " + failure.detail())
+                    : failure;
+        }
     }
 
     Supplier<byte[]> lines(String task) {

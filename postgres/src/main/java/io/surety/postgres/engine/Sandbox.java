@@ -47,9 +47,9 @@ final class Sandbox implements AutoCloseable {
         execute("""
                 SET temp_directory = '';
                 SET enable_external_access = false;
-                SET integer_division = true;
                 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
-                -- The first hides an IN's keys in a join, the second scans twice, and with the third some plans cannot be shown.
+                -- in_clause hides an IN's keys in a join, window_self_join scans twice,
+                -- and after column_lifetime some plans cannot be shown.
                 SET disabled_optimizers = 'in_clause,window_self_join,column_lifetime';
                 CREATE SCHEMA public;
                 SET search_path = 'main,public';
@@ -84,21 +84,21 @@ final class Sandbox implements AutoCloseable {
         if (statements.size() != 1) {
             throw Database.readOnly();
         }
-        requireKnownTables(statements);
+        Plans.within(statements).forEach(Sandbox::requireKnownTable);
     }
 
-    private static void requireKnownTables(JsonNode node) {
-        if (node.path("type").asString("").equals("TABLE_FUNCTION")) {
+    private static void requireKnownTable(JsonNode node) {
+        if (Plans.is(node, "type", "TABLE_FUNCTION")) {
             String name = node.at("/function/function_name").asString("");
             if (!TABLE_FUNCTIONS.contains(name)) {
                 throw SqlState.FORBIDDEN.because("only tasks' results can be read, and not " + name + "()");
             }
         }
-        node.forEach(Sandbox::requireKnownTables);
     }
 
-    JsonNode plans(String sql) throws SQLException {
-        return serialized("json_serialize_plan(?::text, optimize := true)", sql).path("plans");
+    JsonNode plans(String sql, boolean optimized) throws SQLException {
+        return serialized("json_serialize_plan(?::text, optimize := " + optimized + ")", sql)
+                .path("plans");
     }
 
     private JsonNode serialized(String call, String sql) throws SQLException {

@@ -48,9 +48,10 @@ final class Queries implements AutoCloseable {
             } catch (SQLException | SqlFailure failure) {
                 SqlFailure told =
                         failure instanceof SQLException inner ? Database.explain(inner) : (SqlFailure) failure;
-                // DuckDB refuses to go on after a bug of its own, and may be left halfway through a change after a
-                // shortage.
-                if (told.state() == SqlState.INTERNAL || told.state() == SqlState.OUT_OF_MEMORY) {
+                // A bug of DuckDB's, a shortage or an interruption may leave it halfway through a change.
+                if (told.state() == SqlState.INTERNAL
+                        || told.state() == SqlState.OUT_OF_MEMORY
+                        || reading.isStopped()) {
                     close();
                 }
                 reading.requireGoing();

@@ -81,12 +81,24 @@ CREATE MACRO pg_table_size(id) AS NULL::bigint;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 
 -- Functions that DuckDB lacks.
-CREATE MACRO quote_ident(word) AS if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
+CREATE MACRO quote_ident(word) AS if(regexp_matches(word, '^[a-z_][a-z0-9_]*$'), word, '"' || replace(word, '"', '""') || '"');
 CREATE MACRO array_lower(items, dimension) AS if(len(items) > 0, 1, NULL);
 CREATE MACRO array_upper(items, dimension) AS nullif(len(items), 0);
 CREATE MACRO date_bin(width, moment, origin) AS
   to_timestamp(floor((epoch(moment) - epoch(origin::timestamptz)) / epoch(width::interval)) * epoch(width::interval) + epoch(origin::timestamptz));
 
--- For Dialect.java.
-CREATE MACRO pg_anywhere(pattern) AS '(?s).*(?:' || pattern || ').*';
-CREATE MACRO pg_anywhere_in_any_case(pattern) AS '(?i)' || pg_anywhere(pattern);
+-- These hide DuckDB's own, which would silently answer otherwise than PostgreSQL. Its parser turns operators into them.
+CREATE MACRO pg_divisor(b) AS CASE WHEN b = 0 THEN error('division by zero') ELSE b END;
+CREATE MACRO "//"(a, b) AS system.main."//"(a, pg_divisor(b));
+CREATE MACRO "%"(a, b) AS system.main."%"(a, pg_divisor(b));
+CREATE MACRO mod(a, b) AS a % b;
+CREATE MACRO regexp_full_match(given, pattern) AS regexp_matches(given, pattern, 's');
+CREATE MACRO "~*"(given, pattern) AS regexp_matches(given, pattern, 'si');
+CREATE MACRO "!~*"(given, pattern) AS NOT given ~* pattern;
+CREATE MACRO "~~"(given, pattern) AS like_escape(given, pattern, '\');
+CREATE MACRO "!~~"(given, pattern) AS NOT given LIKE pattern;
+CREATE MACRO "~~*"(given, pattern) AS ilike_escape(given, pattern, '\');
+CREATE MACRO "!~~*"(given, pattern) AS NOT given ILIKE pattern;
+
+-- For Dialect.java. Parts of a time are decimals, so that dividing one keeps the fraction. With no part named, it is the seconds.
+CREATE MACRO "extract"(part, moment) AS date_part(part, moment)::decimal(18), (moment) AS microsecond(moment) * 0.000001;

@@ -1,0 +1,51 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.Plans.is;
+
+import io.surety.postgres.wire.SqlState;
+import java.math.BigDecimal;
+import tools.jackson.databind.JsonNode;
+
+/** Refuses what DuckDB would silently answer otherwise than PostgreSQL, where only types tell, and so {@link Dialect} cannot. */
+final class Mismatches {
+    private Mismatches() {}
+
+    /** Takes a plan whose constants are not folded yet. */
+    static void refuseIn(JsonNode plan) {
+        Plans.within(plan).forEach(term -> {
+            if (is(term, "expression_class", "BOUND_CAST")) {
+                refuseRounding(textOf(term.path("child")), term.path("return_type"));
+            } else if (is(term, "name", "timezone") && term.path("children").size() == 2) {
+                refuseAbbreviation(textOf(term.at("/children/0")));
+            } else if (is(term, "name", "//") && is(term.path("return_type"), "id", "HUGEINT")) {
+                // DuckDB always drops the fraction. PostgreSQL keeps it if bigints were summed.
+                throw SqlState.NOT_SUPPORTED.because("to divide with a sum of whole numbers, write sum(...)::numeric"
+                        + " to keep the fraction, or sum(...)::bigint to drop it");
+            }
+        });
+    }
+
+    private static String textOf(JsonNode term) {
+        return Plans.typeOfConstant(term).equals("VARCHAR")
+                ? Plans.valueOf(term).asString("")
+                : "";
+    }
+
+    /** DuckDB rounds text to the type of what it is compared with. */
+    private static void refuseRounding(String text, JsonNode type) {
+        String number = text.strip();
+        if (Plans.text(type, "id").matches("DECIMAL|INTEGER|\\w+INT")
+                && number.matches("[-+]?\\d{0,99}\\.?\\d{1,99}([eE][-+]?\\d{1,3})?")
+                && new BigDecimal(number).stripTrailingZeros().scale()
+                        > type.at("/type_info/scale").asInt(0)) {
+            throw SqlState.BAD_DATA.because("'" + number + "' would be rounded: give it as a number, not as text");
+        }
+    }
+
+    /** To DuckDB, BST is in Bangladesh, CET has summer time, and UTC+3 is on the other side of Greenwich. */
+    private static void refuseAbbreviation(String zone) {
+        if (!zone.matches("(?i)|utc|gmt|.+/.+")) {
+            throw SqlState.BAD_VALUE.because("a time zone is a name like UTC or Europe/Berlin, not " + zone);
+        }
+    }
+}
