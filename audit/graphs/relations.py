@@ -6,11 +6,13 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache
-from typing import Any
+from typing import Any, TypeVar
 
 Row = dict[str, Any]
 Rows = Callable[[int], list[Row]]
+Answer = TypeVar("Answer")
 
+CEILING_S = 6
 STREAMS = {"readings": ["home", "plug", "load"], "meters": ["feeder", "load"]}
 # The first column is the key.
 TABLES = {"homes": ["home", "feeder", "weight"], "feeders": ["feeder", "region", "cap"], "plugs": ["plug", "kind"]}
@@ -25,6 +27,13 @@ AGGREGATES: dict[str, Callable[[list[int]], int | None]] = {
     "MEDIAN({})": lambda values: _percentile(values, 50),
     "PERCENTILE_DISC(0.95) WITHIN GROUP (ORDER BY {})": lambda values: _percentile(values, 95),
 }
+_CACHES: list[Callable[[], None]] = []
+
+
+def _cached(answer: Callable[[int], Answer]) -> Callable[[int], Answer]:
+    cached = cache(answer)
+    _CACHES.append(cached.cache_clear)
+    return cached
 
 
 def _percentile(values: list[int], percent: int) -> int | None:
@@ -37,6 +46,12 @@ class Saved:
     def __init__(self) -> None:
         self.slides: dict[tuple[str, int], list[Row]] = defaultdict(list)
         self._versions: dict[tuple[str, Any], list[Row]] = defaultdict(list)
+
+    def clear(self) -> None:
+        self.slides.clear()
+        self._versions.clear()
+        for forget in _CACHES:
+            forget()
 
     def add(self, source: str, row: Row) -> None:
         if source in STREAMS:
@@ -87,7 +102,7 @@ class Graph:
         else:
             relation = self._relation(depth=2)
         fallback |= {"inherit": True} if relation.partial else {}
-        contract = {"ceiling": "6s", **({"fallback": fallback} if fallback else {})}
+        contract = {"ceiling": f"{CEILING_S}s", **({"fallback": fallback} if fallback else {})}
         return replace(relation, task=self._name("t"), partial=bool(fallback)), {
             "sql": relation.sql,
             "contract": contract,
@@ -153,7 +168,7 @@ class Graph:
         }
         tested = self._random.choice([*numbers, "", "", ""])
 
-        @cache
+        @_cached
         def rows(end: int) -> list[Row]:
             grouped = defaultdict(list)
             for row in window(end):
@@ -195,7 +210,7 @@ class Graph:
         join = self._random.choice(["JOIN", "LEFT JOIN"])
         name, taken = self._name("v"), [column for column in right.columns if column not in GROUPS][-1]
 
-        @cache
+        @_cached
         def index(end: int) -> dict[tuple[Any, ...], Row]:
             return {tuple(row[key] for key in right.keys): {name: row[taken]} for row in right.rows(end)}
 
@@ -229,7 +244,7 @@ def _window(rows: Rows, size: int, step: int) -> Rows:
 
 def _joined(left: Rows, join: str, added: list[str], match: Callable[[Row, int], Row | None]) -> Rows:
     absent = dict.fromkeys(added) if join == "LEFT JOIN" else None
-    return cache(lambda end: [row | found for row in left(end) if (found := match(row, end) or absent)])
+    return _cached(lambda end: [row | found for row in left(end) if (found := match(row, end) or absent)])
 
 
 def _widened(left: Relation, clause: str, added: dict[str, str], rows: Rows) -> Relation:

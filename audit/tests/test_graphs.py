@@ -3,15 +3,22 @@
 import unittest
 from dataclasses import replace
 
-from audit.graphs.check import Result, breaches
+from audit.graphs.check import Result, breaches, changed_verdicts, wrong_verdicts
+from audit.graphs.follower import View
+from audit.graphs.grid import Batch
 from audit.graphs.relations import Relation, Saved
 
 TASK = Relation("", ["home"], ["home", "n"], 1, lambda end: [{"home": 1, "n": end}, {"home": 2, "n": None}])
+SAVED = Batch("readings", [{"ts": 99_500}], sent=100, received=101, refusals={}, newly_saved=1)
+DUPLICATE = replace(SAVED, newly_saved=0)
+LATE = replace(DUPLICATE, received=103, refusals={0: "late"})
 
 
 def result(end: int, homes: int = 2, complete: bool = True) -> Result:
-    quality = {"level": "exact" if complete else "approximate", "complete": complete}
-    return {"window_end": end, "quality": quality, "columns": ["n", "home"], "rows": [[end, 1], [None, 2]][:homes]}
+    quality: Result = {"level": "exact" if complete else "approximate", "complete": complete, "delayed": False}
+    quality |= {"coverage": 1, "degraded": False} if complete else {"coverage": 0.5, "degraded": True, "cause": "held"}
+    rows = [[end, 1], [None, 2]][:homes]
+    return {"window_end": end, "decided_at": end + 3, "quality": quality, "columns": ["n", "home"], "rows": rows}
 
 
 class GraphsTest(unittest.TestCase):
@@ -33,7 +40,34 @@ class GraphsTest(unittest.TestCase):
             "lacks [(2, None)]": [[result(1, homes=1)]],
             "has [(1, 7)]": [[result(1, complete=False) | {"rows": [[7, 1]]}]],
             "revised": [[result(1, homes=1, complete=False)], [result(1)]],
+            "2 was revised": [[result(2)], [result(2) | {"decided_at": 6}]],
+            "1 is labelled": [[result(1) | {"decided_at": 7.1}]],
+            "2 is labelled": [[result(2) | {"quality": result(2)["quality"] | {"coverage": 0.9}}]],
             "an error": [[{"error": "query_failed"}]],
         }
         for words, readings in flaws.items():
             self.assertIn(words, "".join(breaches(replace(TASK, partial=True), readings)))
+
+    def test_a_view_follows_changes(self) -> None:
+        view = View(TASK)
+        view.after(result(1))
+        self.assertEqual(view.after(result(2, homes=1)), result(2))
+        self.assertEqual(view.after(result(3, homes=0) | {"removed": [[1]]})["rows"], [[None, 2]])
+
+    def test_a_row_is_late_only_after_its_close_and_a_backlog_only_after_the_hold(self) -> None:
+        for batch in [SAVED, LATE, replace(SAVED, sent=220), replace(LATE, backlog=True, received=220)]:
+            self.assertFalse(list(wrong_verdicts(batch)), batch)
+        for batch in [
+            replace(LATE, received=102),
+            replace(LATE, refusals={0: "conflict"}),
+            replace(LATE, backlog=True, received=219),
+            replace(SAVED, sent=221),
+            replace(SAVED, source="meters", sent=104),
+        ]:
+            self.assertTrue(list(wrong_verdicts(batch)), batch)
+
+    def test_a_verdict_stands_and_a_backup_may_lack_only_later_rows(self) -> None:
+        for first, again, promised in [(SAVED, DUPLICATE, True), (LATE, LATE, True), (SAVED, LATE, False)]:
+            self.assertFalse(list(changed_verdicts(first, again, promised)))
+        for first, again, promised in [(SAVED, LATE, True), (SAVED, SAVED, True), (LATE, DUPLICATE, False)]:
+            self.assertTrue(list(changed_verdicts(first, again, promised)))
