@@ -8,6 +8,8 @@ from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any, TypeVar
 
+from audit.graphs.energy import ORDERED, Series
+
 Row = dict[str, Any]
 Rows = Callable[[int], list[Row]]
 Answer = TypeVar("Answer")
@@ -142,16 +144,52 @@ class Graph:
                 rows = self._looked_up(rows, join, table, lambda row, _: row["ts"])
         slide, size = self._random.choice([1, 1, 1, 1, 2]), self._random.choice([2, 4, 10, 40])
         source = f"{_hop(stream, 'ts', slide, size)} AS r{joins}"
-        return self._grouped(source, columns, slide, _window(rows, size, 1), ["home"] if by_home else None)
+        if self._random.random() < 0.4:
+            return self._in_order(source, columns, STREAMS[stream][:-1], "r.ts", slide, size, rows)
+        return self._grouped(source, columns, slide, _window(rows, size), ["home"] if by_home else None)
 
     def _over_task(self) -> Relation:
         task = self._random.choice(list(self.tasks.values()))
         slide, size = self._random.choice([1, 1, 1, 2]), self._random.choice([2, 6, 20])
         source = f"{_hop(task.task, 'window_time', slide, size)} AS r"
         columns = {column: f"r.{column}" for column in task.columns}
-        return replace(
-            self._grouped(source, columns, slide, _window(task.rows, size, task.slide)), partial=task.partial
-        )
+
+        def rows(end: int) -> list[Row]:
+            return [] if end % task.slide else [row | {"ts": 1000 * end - 1} for row in task.rows(end)]
+
+        if task.keys and self._random.random() < 0.4:
+            relation = self._in_order(source, columns, task.keys, "r.window_time", slide, size, rows)
+        else:
+            relation = self._grouped(source, columns, slide, _window(rows, size))
+        return replace(relation, partial=task.partial)
+
+    def _in_order(
+        self, source: str, columns: dict[str, str], keys: list[str], time: str, slide: int, size: int, seconds: Rows
+    ) -> Relation:
+        column = self._random.choice([column for column in columns if column not in GROUPS])
+        gap, filtered = self._random.choice([1, 2, 7, 15]), self._random.random() < 0.5
+        forms = {self._name("v"): form for form in self._random.sample(list(ORDERED), 3)}
+
+        @_cached
+        def rows(end: int) -> list[Row]:
+            grouped = defaultdict(list)
+            for row in _window(seconds, size + gap)(end):
+                if not filtered or _passes(row[column]):
+                    grouped[tuple(row[key] for key in keys)].append(row)
+            found = []
+            for key, group in grouped.items():
+                points = sorted((row["ts"], abs(row[column]) % 10_000) for row in group if row[column] is not None)
+                series = Series(points, 1000 * (end - size), 1000 * end, 1000 * gap)
+                values = {name: ORDERED[form](series) for name, form in forms.items()}
+                if any(row["ts"] >= series.start for row in group) or set(values.values()) != {None}:
+                    found.append(dict(zip(keys, key, strict=True)) | values)
+            return found
+
+        # Small enough that integrals of integrals cannot overflow.
+        value = f"MOD(ABS({columns[column]}), 10000)"
+        selected = {name: form.format(value=value, time=time, gap=gap) for name, form in forms.items()}
+        sql = _select(source, columns, keys, selected, column if filtered else "")
+        return Relation(sql, keys, [*keys, *forms], slide, rows)
 
     def _regrouped(self, left: Relation) -> Relation:
         columns = {column: f"r.{column}" for column in left.columns}
@@ -172,7 +210,7 @@ class Graph:
         def rows(end: int) -> list[Row]:
             grouped = defaultdict(list)
             for row in window(end):
-                if not tested or (row[tested] is not None and row[tested] % 3):
+                if not tested or _passes(row[tested]):
                     grouped[tuple(row[key] for key in keys)].append(row)
             return [
                 dict(zip(keys, key, strict=True))
@@ -183,11 +221,8 @@ class Graph:
                 for key, group in grouped.items()
             ]
 
-        grouping = ", ".join(["r.window_end", *(columns[key] for key in keys)])
-        selected = ", ".join(f"{form.format(columns[column])} AS {name}" for name, (form, column) in measures.items())
-        where = f" WHERE MOD({columns[tested]}, 3) <> 0" if tested else ""
-        sql = f"SELECT {grouping}, {selected} FROM {source}{where} GROUP BY {grouping}"
-        return Relation(sql, keys, [*keys, *measures], slide, rows)
+        selected = {name: form.format(columns[column]) for name, (form, column) in measures.items()}
+        return Relation(_select(source, columns, keys, selected, tested), keys, [*keys, *measures], slide, rows)
 
     def _looked_up(self, left: Rows, join: str, table: str, time_ms: Callable[[Row, int], int]) -> Rows:
         key, *values = TABLES[table]
@@ -238,8 +273,19 @@ def _hop(source: str, time: str, slide: int, size: int) -> str:
     return f"HOP(TABLE {source}, DESCRIPTOR({time}), INTERVAL '{slide}' SECOND, INTERVAL '{size}' SECOND)"
 
 
-def _window(rows: Rows, size: int, step: int) -> Rows:
-    return lambda end: [row for each in range(end - size + 1, end + 1) if each % step == 0 for row in rows(each)]
+def _select(source: str, columns: dict[str, str], keys: list[str], measures: dict[str, str], tested: str) -> str:
+    grouping = ", ".join(["r.window_end", *(columns[key] for key in keys)])
+    selected = ", ".join(f"{measure} AS {name}" for name, measure in measures.items())
+    where = f" WHERE MOD({columns[tested]}, 3) <> 0" if tested else ""
+    return f"SELECT {grouping}, {selected} FROM {source}{where} GROUP BY {grouping}"
+
+
+def _passes(value: int | None) -> bool:
+    return value is not None and value % 3 != 0
+
+
+def _window(rows: Rows, size: int) -> Rows:
+    return lambda end: [row for each in range(end - size + 1, end + 1) for row in rows(each)]
 
 
 def _joined(left: Rows, join: str, added: list[str], match: Callable[[Row, int], Row | None]) -> Rows:
