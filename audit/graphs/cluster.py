@@ -34,8 +34,8 @@ class Cluster:
         self._pids: dict[int, int] = {slot: node["pid"] for slot, node in enumerate(self._nodes)}
         self.urls: list[str] = [node["url"] for node in self._nodes]
 
-    def any_running(self) -> str:
-        return self.urls[random.choice(list(set(self._pids) - self._paused) or [0])]
+    def running(self) -> list[str]:
+        return [self.urls[slot] for slot in sorted(set(self._pids) - self._paused)]
 
     def ask(self, path: str, body: object = None, method: str = "") -> Call:
         """Asks until the outcome is known."""
@@ -43,7 +43,7 @@ class Cluster:
         replies: list[Call] = []
 
         def answered() -> bool:
-            replies.append(call(self.any_running(), path, 30, data, "application/json", method))
+            replies.append(call(random.choice(self.running()), path, 30, data, "application/json", method))
             return replies[-1].status not in SEND_AGAIN
 
         wait_until(answered)

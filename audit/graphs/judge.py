@@ -1,10 +1,12 @@
 """Reads one cluster's results, keeps every reading of them, and reports what breaks a promise."""
 
 import json
+import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
+from audit.graphs import postgres
 from audit.graphs.check import Result, breaches
 from audit.graphs.cluster import Cluster
 from audit.graphs.relations import Relation
@@ -57,13 +59,16 @@ class Judge:
         return {name: newest.get(name) or 0 for name in tasks}
 
     def _read(self, name: str, newest: int) -> None:
-        reply = read_results(self._cluster.any_running(), name, f"from=0&until={newest}")
+        reply = read_results(random.choice(self._cluster.running()), name, f"from=0&until={newest}")
         (self._cluster.out / f"{name}.jsonl").write_text(reply.body)
         lines = reply.body.split("\n") if reply.status else []
         self.whole[name] = results = [json.loads(line) for line in lines if line]
         self.readings[name].append(results)
         if not results or results[-1].get("window_end") != newest:
             self.report(name, [f"{reply.url} does not give it until {newest}: {reply.body[-300:]}"])
+        else:
+            # Each node that is asked starts another process.
+            self.report(f"{name} in psql", postgres.differences(self._cluster.running()[0], name, results))
 
 
 def counts(seen: Counter[str]) -> str:
