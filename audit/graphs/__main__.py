@@ -9,6 +9,7 @@ from pathlib import Path
 
 from audit.graphs.cluster import Cluster
 from audit.graphs.judge import Judge, say
+from audit.graphs.receiver import Receiver
 from audit.graphs.restore import check_restored
 from audit.graphs.run import Run
 from audit.load.bulk import SURETY
@@ -28,7 +29,7 @@ def main() -> int:
     say(f"seed {options.seed}, with logs in {out}")
     with closing(Cluster(options.launcher, options.nodes, options.port, out)) as cluster:
         judge = Judge(cluster)
-        with closing(Run(cluster, judge, options.seed)) as run:
+        with closing(Run(cluster, judge, Receiver(options.port + 9), options.seed)) as run:
             run.play(options.tasks, options.rounds)
     failed = judge.failed
     if backup := run.any_backup():

@@ -57,6 +57,11 @@ class Cluster:
     def command(self, name: str, *arguments: str) -> subprocess.Popen[bytes]:
         return self._spawn(name, [self._launcher, name, f"--url={','.join(self.urls)}", *arguments])
 
+    def allow_receiver(self, name: str, url: str) -> None:
+        receivers = self._data / "receivers.yaml"
+        receivers.touch(0o600)
+        receivers.write_text(json.dumps({name: {"url": url}}))
+
     def pause(self, slot: int) -> None:
         self._paused.add(slot)
         os.kill(self._pids[slot], Signals.SIGSTOP)

@@ -5,6 +5,7 @@ import random
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,8 +15,11 @@ from audit.graphs.cluster import Cluster
 from audit.graphs.follower import Follower
 from audit.graphs.grid import HOMES, SOURCES, Grid, declaration
 from audit.graphs.judge import Judge, counts, say
+from audit.graphs.receiver import Receiver, undelivered
 from audit.graphs.relations import Graph, Relation, Saved
 from audit.waiting import PATIENCE_S, SCRIPT_PATIENCE_S, wait_until
+
+MOST_WEBHOOKS = 32
 
 
 @dataclass(frozen=True)
@@ -28,12 +32,15 @@ class Backup:
 
 
 class Run:
-    def __init__(self, cluster: Cluster, judge: Judge, seed: int) -> None:
+    def __init__(self, cluster: Cluster, judge: Judge, receiver: Receiver, seed: int) -> None:
         self.saved = Saved()
         self.graph = Graph(seed, self.saved)
         self.applied: dict[str, Relation] = {}
         self._cluster = cluster
         self._judge = judge
+        self._receiver = receiver
+        self._hooked: set[str] = set()
+        cluster.allow_receiver("audit", receiver.url)
         self._random = random.Random(seed)
         self._followers: dict[str, Follower] = {}
         self._backups: list[Backup] = []
@@ -48,6 +55,7 @@ class Run:
 
     def close(self) -> None:
         self.grid.close()
+        self._receiver.close()
 
     def play(self, tasks: int, rounds: int) -> None:
         for _ in range(tasks):
@@ -83,6 +91,7 @@ class Run:
         self.grid.finish(PATIENCE_S)
         for name in list(self._followers):
             self._stop_following(name)
+        self._check_webhooks()
         self._judge.check_results(self.applied)
         batches = self.grid.batches
         self._judge.report("verdicts", (each for batch in batches for each in wrong_verdicts(batch)))
@@ -92,6 +101,18 @@ class Run:
             for number in range(len(batch.rows))
         )
         say(counts(Counter(verdicts)))
+
+    def _check_webhooks(self) -> None:
+        def owed(name: str) -> Iterator[str]:
+            return undelivered(self._receiver.results(self.applied[name]), self._judge.whole.get(name, []))
+
+        wait_until(lambda: not any(any(owed(name)) for name in self._hooked))
+        for name in self._hooked:
+            self._judge.report(f"the webhook of {name}", owed(name))
+        delivered = {name: self._receiver.results(task) for name, task in self.applied.items()}
+        for name, results in delivered.items():
+            self._judge.readings[name] += [[result] for result in results]
+        say(f"{sum(map(len, delivered.values())):,} deliveries")
 
     def _victims(self) -> list[int]:
         """After a change of `survive` only one may fail, since the old setting may hold yet, or the new already."""
@@ -156,12 +177,19 @@ class Run:
     def _add_task(self) -> None:
         task, fields = self.graph.invent()
         say(f"add {task.task}: {json.dumps(fields)}")
-        if self._post("/v1/apply", {"tasks": {task.task: fields}}):
+        manifest = {"tasks": {task.task: fields}}
+        if len(self._hooked) < MOST_WEBHOOKS:
+            manifest["webhooks"] = {task.task: {"task": task.task, "receiver": "audit"}}
+        if self._post("/v1/apply", manifest):
+            self._hooked.update(manifest.get("webhooks", []))
             self.graph.tasks[task.task] = self.applied[task.task] = task
             self._followers[task.task] = Follower(self._cluster.urls, task)
 
     def _delete_task(self) -> None:
         name = self._random.choice(list(self.graph.tasks))
+        if name in self._hooked:
+            self._hooked.remove(name)
+            self._cluster.ask(f"/v1/webhooks/{name}", method="DELETE")
         status = self._cluster.ask(f"/v1/tasks/{name}", method="DELETE").status
         say(f"delete {name}: {status}")
         if status != 409:

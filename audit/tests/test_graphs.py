@@ -6,6 +6,7 @@ from dataclasses import replace
 from audit.graphs.check import Result, breaches, changed_verdicts, wrong_verdicts
 from audit.graphs.follower import View
 from audit.graphs.grid import Batch
+from audit.graphs.receiver import undelivered
 from audit.graphs.relations import Relation, Saved
 
 TASK = Relation("", ["home"], ["home", "n"], 1, lambda end: [{"home": 1, "n": end}, {"home": 2, "n": None}])
@@ -53,6 +54,12 @@ class GraphsTest(unittest.TestCase):
         view.after(result(1))
         self.assertEqual(view.after(result(2, homes=1)), result(2))
         self.assertEqual(view.after(result(3, homes=0) | {"removed": [[1]]})["rows"], [[None, 2]])
+
+    def test_a_webhook_leaves_out_only_what_changes_nothing(self) -> None:
+        decided = [result(1), result(2), result(2) | {"window_end": 3}, result(4)]
+        self.assertFalse(list(undelivered([result(2), result(4)], decided)))
+        for delivered in [[], [result(1), result(4)], [result(2)]]:
+            self.assertTrue(list(undelivered(delivered, decided)))
 
     def test_a_row_is_late_only_after_its_close_and_a_backlog_only_after_the_hold(self) -> None:
         for batch in [SAVED, LATE, replace(SAVED, sent=220), replace(LATE, backlog=True, received=220)]:
