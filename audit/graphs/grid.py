@@ -32,10 +32,11 @@ class Batch:
     backlog: bool = False
 
 
-def declaration(source: str, partitions: int, held_keys: str) -> dict[str, Any]:
+def declaration(source: str, partitions: int, held_keys: str, appended: list[str]) -> dict[str, Any]:
     columns = SOURCES[source]
+    types = {column: "VARCHAR" if column in TEXTS else "BIGINT" for column in columns}
     fields = {
-        "columns": {"ts": "TIMESTAMP"} | {column: "VARCHAR" if column in TEXTS else "BIGINT" for column in columns},
+        "columns": {"ts": "TIMESTAMP"} | types | dict.fromkeys(appended, "BIGINT NULL"),
         "time": "ts",
         "time_unit": "ms",
         "key": columns[:-1] if source in STREAMS else columns[:1],
@@ -85,9 +86,11 @@ class Grid:
         unsent: list[Row] = []
         while not self._finished.wait(second + 1 - time.time()):
             for source in SOURCES:
+                appended = self._saved.appended[source][: self._random.choice([0, 1, None, None])]
                 rows = [
                     {"ts": 1000 * second + self._random.choice([0, 1, 500, 999])}
                     | dict(zip(SOURCES[source], values, strict=True))
+                    | {column: self._random.choice([None, 0, self._random.randrange(-9, 99)]) for column in appended}
                     for values in self._values(source)
                     if source in STREAMS or second < first + filling_s or self._random.random() < 0.1
                 ]

@@ -47,6 +47,8 @@ class Saved:
 
     def __init__(self) -> None:
         self.slides: dict[tuple[str, int], list[Row]] = defaultdict(list)
+        # The columns that each stream has gained.
+        self.appended: dict[str, list[str]] = defaultdict(list)
         self._versions: dict[tuple[str, Any], list[Row]] = defaultdict(list)
 
     def clear(self) -> None:
@@ -127,11 +129,12 @@ class Graph:
 
     def _of_stream(self, by_home: bool = False) -> Relation:
         stream = "readings" if by_home or self._random.random() < 0.75 else "meters"
-        columns = {column: f"r.{column}" for column in STREAMS[stream]}
+        columns = {column: f"r.{column}" for column in STREAMS[stream] + self._saved.appended[stream]}
         joins = ""
 
+        @_cached
         def readings(end: int) -> list[Row]:
-            return self._saved.slides[stream, end]
+            return [dict.fromkeys(self._saved.appended[stream]) | row for row in self._saved.slides[stream, end]]
 
         rows: Rows = readings
         for table, (key, *values) in TABLES.items():

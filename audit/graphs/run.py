@@ -169,7 +169,8 @@ class Run:
             self._judge.catch_up(self.graph.tasks)
 
     def _change(self) -> None:
-        changes = [self._add_task, self._add_task, self._delete_task, self._split_any, self._back_up, self._set_survive]
+        changes = [self._add_task, self._add_task, self._delete_task, self._append_column]
+        changes += [self._split_any, self._back_up, self._set_survive]
         for change in self._random.sample(changes, len(changes)):
             change()
         time.sleep(self._random.uniform(0, 3))
@@ -207,8 +208,16 @@ class Run:
         say(f"split {source} into {self._partitions[source]}")
         self._declare(source)
 
-    def _declare(self, source: str) -> None:
-        self._post("/v1/apply", declaration(source, self._partitions[source], self._held_keys))
+    def _append_column(self) -> None:
+        stream = self._random.choice(["readings", "readings", "meters"])
+        column = f"added{len(self.saved.appended[stream])}"
+        say(f"append {column} to {stream}")
+        self._declare(stream, column)
+        self.saved.appended[stream].append(column)
+
+    def _declare(self, source: str, *columns: str) -> None:
+        appended = [*self.saved.appended[source], *columns]
+        self._post("/v1/apply", declaration(source, self._partitions[source], self._held_keys, appended))
 
     def _back_up(self) -> None:
         directory = self._cluster.out / f"backup-{len(self._backups) + 1}"
