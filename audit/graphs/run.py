@@ -204,9 +204,11 @@ class Run:
         self._split(self._random.choice([*SOURCES, "readings", "homes"]))
 
     def _split(self, source: str) -> None:
+        before = self._partitions[source]
         self._partitions[source] += self._random.choice([1, 2])
         say(f"split {source} into {self._partitions[source]}")
-        self._declare(source)
+        if not self._declare(source):
+            self._partitions[source] = before
 
     def _append_column(self) -> None:
         stream = self._random.choice(["readings", "readings", "meters"])
@@ -215,9 +217,9 @@ class Run:
         self._declare(stream, column)
         self.saved.appended[stream].append(column)
 
-    def _declare(self, source: str, *columns: str) -> None:
+    def _declare(self, source: str, *columns: str) -> bool:
         appended = [*self.saved.appended[source], *columns]
-        self._post("/v1/apply", declaration(source, self._partitions[source], self._held_keys, appended))
+        return self._post("/v1/apply", declaration(source, self._partitions[source], self._held_keys, appended))
 
     def _back_up(self) -> None:
         directory = self._cluster.out / f"backup-{len(self._backups) + 1}"
@@ -231,6 +233,8 @@ class Run:
 
     def _post(self, path: str, body: dict[str, Any]) -> bool:
         reply = self._cluster.ask(path, body)
-        if reply.status != 200:
+        if "a node would hold" in reply.body:
+            say("refused, since these cores allow no more partitions")
+        elif reply.status != 200:
             self._judge.report(path, [f"{reply.body} for {body}"])
         return reply.status == 200
