@@ -21,3 +21,18 @@ The result is an ordinary backup, so there is one restore.
 ## What it costs
 
 Retained results and the record are lost, and a task whose window is longer than the stored readings warms up. Copies from both sides of a split are refused, since no fence can be made up afterwards.
+
+## Derived streams
+
+Running the manual's commands on the grid example showed that salvage refused every cluster with a join or a shuffle. A derived partition never takes over slides as a split's child does, so it looked like an unfinished split. No test had combined the two features.
+
+Looking for the cause found a worse fault, in ordinary restores. Gaps are kept by stream, so a task whose derived stream was made after the restore had no `gap` in its label.
+
+| option | verdict |
+| --- | --- |
+| Take the derived partitions from the copies too | They need not agree with their sources, which may come from other copies. |
+| Leave such tasks out, for the user to apply again | It would not have cured the label. |
+| Walk the graph for each result's gaps | That is work on every result, for what changes only when a stream starts. |
+| **A derived stream inherits its sources' gaps when it starts, and salvage gives it empty partitions** | Chosen. |
+
+Both cases of `ComposedLabelsTest.aNewDerivedStreamHasTheGapOfItsSource` failed before. `RandomGraphsTest` now salvages random graphs under both clocks, and ten seeds of each agreed with the brute force.

@@ -1,5 +1,6 @@
 package io.surety.backup;
 
+import io.surety.consensus.model.Position;
 import io.surety.consensus.store.CopiedLog;
 import io.surety.control.ControlCalls;
 import io.surety.control.ControlMachine;
@@ -7,6 +8,7 @@ import io.surety.control.ControlSnapshot;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.FreshStart;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.KeptEntry;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
@@ -104,7 +106,7 @@ public final class Salvage {
         SortedMap<Long, FreshStart.Found> found = new TreeMap<>();
         for (StreamEntry stream : saved.map().startedStreams()) {
             stream.partitions().stream()
-                    .filter(partition -> !partition.pending())
+                    .filter(partition -> !stream.derived() && !partition.pending())
                     .forEach(partition ->
                             found.merge(stream.id(), takePartition(stream, partition), FreshStart.Found::with));
         }
@@ -112,9 +114,20 @@ public final class Salvage {
             takeKept();
         }
         long atMs = oldestTime(saved.map(), found);
-        takeControl(FreshStart.of(saved, found, atMs));
+        ControlState fresh = FreshStart.of(saved, found, atMs);
+        takeControl(fresh);
         SortedMap<Long, Long> wholeThrough = new TreeMap<>();
         found.forEach((stream, left) -> wholeThrough.put(stream, left.wholeThrough()));
+        for (StreamEntry stream : fresh.map().startedStreams()) {
+            if (stream.derived()) {
+                stream.partitions().forEach(partition -> beginPartition(stream, partition));
+                new Graph(fresh.map())
+                        .streamsBehind(stream).stream()
+                                .map(source -> found.get(source.id()))
+                                .filter(Objects::nonNull)
+                                .forEach(left -> wholeThrough.merge(stream.id(), left.wholeThrough(), Math::min));
+            }
+        }
         return Async.then(loop, Async.all(loop, forces), _ -> {
             BackupIndex index = new BackupIndex(cluster.clusterId(), atMs, wholeThrough, items());
             return Async.map(loop, index.writeTo(directory), _ -> index);
@@ -154,13 +167,20 @@ public final class Salvage {
         }
         blocks.cutAfter(closed);
         spills.cutAfter(image.spills().through());
-        keep(blocks, FeedPaths.log(feed), feed.toString());
-        keep(spills, FeedPaths.spills(feed), feed.toString());
-        keep(stream.groupOf(entry.number()), feed.toString(), CompletableFuture.completedFuture(image.snapshot()));
+        keep(stream, entry, image, blocks, spills);
         // One that was split, and is whole, says nothing of the stream's later slides.
         return retired && whole == closed
                 ? new FreshStart.Found(floor, Long.MAX_VALUE, Long.MAX_VALUE, partition.clockMs(), closed)
                 : new FreshStart.Found(floor, whole, partition.clockMs(), partition.clockMs(), closed);
+    }
+
+    /** A derived stream begins afresh with its tasks, but restored nodes would not found its groups themselves. */
+    private void beginPartition(StreamEntry stream, PartitionEntry entry) {
+        FeedId feed = FeedId.blocks(stream.id(), entry.number());
+        SlideLog blocks = SlideLog.open(directory, FeedPaths.log(feed), loop);
+        SlideLog spills = SlideLog.open(directory, FeedPaths.spills(feed), loop);
+        CopiedLog empty = new CopiedLog(Position.START, null, List.of());
+        keep(stream, entry, new ReplayedPartition(stream.specOf(entry), empty, blocks, spills).image(), blocks, spills);
     }
 
     private void takeKept() {
@@ -216,6 +236,14 @@ public final class Salvage {
         }
     }
 
+    private void keep(
+            StreamEntry stream, PartitionEntry entry, PartitionImage image, SlideLog blocks, SlideLog spills) {
+        FeedId feed = FeedId.blocks(stream.id(), entry.number());
+        keep(blocks, FeedPaths.log(feed), feed.toString());
+        keep(spills, FeedPaths.spills(feed), feed.toString());
+        keep(stream.groupOf(entry.number()), feed.toString(), CompletableFuture.completedFuture(image.snapshot()));
+    }
+
     private void keep(SlideLog log, String folder, String part) {
         partsByPath.put(folder, part);
         forces.add(Async.map(loop, log.force(), _ -> {
@@ -251,7 +279,7 @@ public final class Salvage {
     /** Without a wall clock, the controller's last decision is all that tells the time. */
     private static long oldestTime(ClusterMap map, Map<Long, FreshStart.Found> found) {
         return map.startedStreams().stream()
-                .filter(stream -> stream.definition().wallClock())
+                .filter(stream -> !stream.derived() && stream.definition().wallClock())
                 .mapToLong(
                         stream -> Objects.requireNonNull(found.get(stream.id())).oldestMs())
                 .min()

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a task's results say when those that it read were not exact. */
@@ -150,6 +152,35 @@ class ComposedLabelsTest {
                     .as("%s", result)
                     .isEqualTo(inWindow(read, endOf(result)).anyMatch(ComposedLabelsTest::hasGap));
         }
+    }
+
+    /** Grouping by plug needs a derived stream, which is made after the restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewDerivedStreamHasTheGapOfItsSource(boolean salvaged) {
+        String window = "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND)";
+        String byPlug = "SELECT plug, SUM(a) AS a FROM " + window + " GROUP BY window_end, plug";
+        grid.declare("clock: wall");
+        add("input", SUMS.formatted(window), "ceiling: 4s");
+        grid.goLive();
+        grid.run(10);
+        if (salvaged) {
+            add("by_plug", byPlug, "ceiling: 5s");
+            grid.run(5);
+            grid.salvage();
+        } else {
+            grid.restore(5);
+            add("by_plug", byPlug, "ceiling: 5s");
+        }
+        long from = grid.simulation.nowMs() / 1000;
+        grid.run(50);
+
+        assertThat(grid.results("by_plug", from, from + 40))
+                .map(ComposedLabelsTest::hasGap)
+                .contains(true, false)
+                .isEqualTo(grid.results("input", from, from + 40).stream()
+                        .map(ComposedLabelsTest::hasGap)
+                        .toList());
     }
 
     private void add(String name, String sql, String contract) {

@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
+import io.surety.backup.Salvage;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -150,8 +151,25 @@ final class Grid {
         BackupMachine operator = new BackupMachine(simulation);
         operator.backUp(cluster);
         run(afterSeconds);
+        moveTo(operator.restore(3));
+    }
+
+    /** Replaces the cluster by three nodes that are restored from copies of its directories. */
+    void salvage() {
+        List<Salvage.Copy> copies = new ArrayList<>();
+        for (int node = 0; node < cluster.size(); node++) {
+            SimulatedMachine shelf = simulation.machine("copy" + node + ":1");
+            shelf.disk().restore(cluster.machine(node).disk().copy());
+            copies.add(new Salvage.Copy("copy" + node, shelf.boot().disk()));
+        }
+        BackupMachine operator = new BackupMachine(simulation);
+        operator.salvage(copies);
+        moveTo(operator.restore(3));
+    }
+
+    private void moveTo(SimulatedCluster restored) {
         SimulatedCluster old = cluster;
-        cluster = operator.restore(3);
+        cluster = restored;
         IntStream.range(0, old.size()).forEach(node -> old.machine(node).kill());
     }
 

@@ -67,6 +67,38 @@ class RandomGraphsTest {
         check(nowMs / 1000 - Grid.LATENESS_SECONDS);
     }
 
+    /** Nothing is sent while the directories are copied, so that the brute force knows what they hold. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void afreshAfterASalvage(long seed) {
+        start(seed, "clock: wall, partitions: 2", 4);
+        sendFor(seed % 2 == 0 ? 100 : 10);
+        grid.salvage();
+        sendFor(45);
+        check(grid.simulation.nowMs() / 1000 - 8);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void afreshAfterASalvageUnderManualClocks(long seed) {
+        start(-seed, "clock: manual, ahead: 1m", 4);
+        long nowMs = 1_700_000_000_000L;
+        moveClocks(nowMs);
+        IntStream.range(0, 30).forEach(second -> grid.sendAt(nowMs + second * 1_000L));
+        grid.run(3);
+        moveClocks(nowMs + 15_000);
+        grid.salvage();
+        moveClocks(nowMs + 40_000);
+        check(nowMs / 1000 + 30);
+    }
+
+    private void sendFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            grid.sendAt(grid.simulation.nowMs() - 500);
+            grid.run(1);
+        }
+    }
+
     private void start(long seed, String terms, int tasks) {
         grid = new Grid(seed, 3 + Math.floorMod(seed, 3));
         graph = new RandomGraph(grid, seed);

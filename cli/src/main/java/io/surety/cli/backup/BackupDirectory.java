@@ -76,7 +76,7 @@ public record BackupDirectory(Path path) implements BackupIndex.Source {
                     + NodeAddress.named(map.nodes().stream().map(NodeAddress::id)) + ".");
             for (StreamEntry stream : map.streams()) {
                 map.backups().gaps().reversed().stream()
-                        .filter(gap -> gap.streamId() == stream.id())
+                        .filter(gap -> gap.streamId() == stream.id() && !stream.derived())
                         .findFirst()
                         .ifPresent(gap -> System.out.println("Stream " + stream.name() + " has a gap from "
                                 + Instant.ofEpochSecond(gap.from()) + " to " + Instant.ofEpochSecond(gap.to()) + "."));

@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * The backups that are being taken of a cluster, and the time that restores have given up before it.
  *
- * @param gaps oldest first. They are fixed when the cluster is formed.
+ * @param gaps each stream's oldest first. They are fixed when the cluster is formed, or when a derived stream starts.
  */
 public record Backups(List<Pin> pins, List<Gap> gaps) {
     public static final Backups NONE = new Backups(List.of(), List.of());
@@ -80,6 +81,26 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
 
     public static void releaseAbandoned(Draft draft) {
         replacePins(draft, pin -> pin.isOlderThan(PIN_LASTS_MS, draft), List.of());
+    }
+
+    /** A derived stream that starts after a restore lacks what the streams behind it lack. */
+    static void inheritGaps(Draft draft, StreamEntry derived) {
+        ClusterMap map = draft.map();
+        Backups before = map.backups();
+        List<Gap> inherited = new Graph(map)
+                .streamsBehind(derived).stream()
+                        .flatMap(source -> before.gaps.stream().filter(gap -> gap.streamId == source.id()))
+                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>()))
+                        .distinct()
+                        .sorted(Comparator.comparingLong(Gap::from))
+                        .toList();
+        if (!inherited.isEmpty()) {
+            // Derived streams come and go with their tasks, so their gaps must not pile up.
+            Stream<Gap> needed =
+                    before.gaps.stream().filter(gap -> map.stream(gap.streamId).isPresent());
+            draft.put(new Backups(
+                    before.pins, Stream.concat(needed, inherited.stream()).toList()));
+        }
     }
 
     /** Under a replay, partitions would otherwise never all be captured at one time of the clock. */

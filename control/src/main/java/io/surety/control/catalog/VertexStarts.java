@@ -34,6 +34,7 @@ final class VertexStarts {
             return false;
         }
         long origin = map.stream(vertex.streamId()).orElseThrow().origin();
+        Backups.inheritGaps(draft, stream);
         Starts.startAt(
                 draft,
                 stream,
