@@ -6,14 +6,25 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What reads what, among a map's streams, vertices and tasks. */
 public record Graph(ClusterMap map) {
     /** What a stream, vertex or task reads itself. A vertex follows the closes of the stream that it runs beside. */
     public List<Source> sourcesOf(Source node) {
-        Stream<Source> sources = switch (node.kind()) {
+        Stream<Source> beside = node.kind() == Source.Kind.VERTEX
+                ? map
+                        .vertex(node.name())
+                        .map(entry -> Source.stream(entry.vertex().beside()))
+                        .stream()
+                : Stream.empty();
+        return Stream.concat(beside, inputsOf(node)).distinct().toList();
+    }
+
+    /** Those of its sources whose rows it is made from. */
+    private Stream<Source> inputsOf(Source node) {
+        return switch (node.kind()) {
             case STREAM, TABLE, COUNTS ->
                 map.stream(node.name())
                         .map(stream -> stream.definition().derivation())
@@ -21,18 +32,16 @@ public record Graph(ClusterMap map) {
                         .stream();
             case VERTEX ->
                 map.vertex(node.name()).map(VertexEntry::vertex).stream()
-                        .flatMap(vertex -> Stream.concat(
-                                Stream.of(Source.stream(vertex.beside())),
-                                vertex.inputs().stream().map(edge -> edge.from().node())));
+                        .flatMap(vertex ->
+                                vertex.inputs().stream().map(edge -> edge.from().node()));
             case TASK, GLOBALS, ROWS ->
                 map.task(node.name()).map(task -> Source.stream(task.definition().stream())).stream();
         };
-        return sources.distinct().toList();
     }
 
     /** All that it is made from, the nearest first. */
     public Set<Source> upstreamOf(Source node) {
-        return reach(node, _ -> true);
+        return reach(node, this::sourcesOf);
     }
 
     /** The vertices between a task and the streams and tasks that it reads. */
@@ -64,19 +73,25 @@ public record Graph(ClusterMap map) {
     }
 
     private Stream<String> upToTasks(TaskEntry task, Source.Kind kind) {
-        return named(reach(Source.stream(task.definition().stream()), node -> node.kind() != Source.Kind.TASK), kind);
+        return named(
+                reach(
+                        Source.stream(task.definition().stream()),
+                        node -> node.kind() == Source.Kind.TASK
+                                ? List.of()
+                                : inputsOf(node).toList()),
+                kind);
     }
 
     private static Stream<String> named(Set<Source> nodes, Source.Kind kind) {
         return nodes.stream().filter(node -> node.kind() == kind).map(Source::name);
     }
 
-    private Set<Source> reach(Source from, Predicate<Source> goesOn) {
+    private static Set<Source> reach(Source from, Function<Source, List<Source>> step) {
         Set<Source> reached = new LinkedHashSet<>();
-        for (Deque<Source> left = new ArrayDeque<>(sourcesOf(from)); !left.isEmpty(); ) {
+        for (Deque<Source> left = new ArrayDeque<>(step.apply(from)); !left.isEmpty(); ) {
             Source next = left.remove();
-            if (reached.add(next) && goesOn.test(next)) {
-                left.addAll(sourcesOf(next));
+            if (reached.add(next)) {
+                left.addAll(step.apply(next));
             }
         }
         return reached;

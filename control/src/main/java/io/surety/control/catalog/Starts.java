@@ -45,6 +45,7 @@ final class Starts {
         if (keyed != null) {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
+        after = Math.max(after, labelledAfter(draft, task));
         SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
         GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
         Map<Measure, Long> ifShared = new LinkedHashMap<>();
@@ -82,6 +83,18 @@ final class Starts {
             draft.advanceMark(FeedId.rows(task.id(), 0), first - 1, first - 1);
         }
         return first;
+    }
+
+    /** A label is made from those of all the results in its window, and these can expire before their rows do. */
+    private static long labelledAfter(Draft draft, TaskEntry task) {
+        long after = Long.MIN_VALUE;
+        for (TaskEntry input : new Graph(draft.map()).tasksRead(task)) {
+            long expired = draft.markOf(FeedId.results(input.id())).floor();
+            if (expired >= input.resultAfter(input.start())) {
+                after = Math.max(after, expired + GlobalWindow.longestSeconds(task.plan()) - 1);
+            }
+        }
+        return after;
     }
 
     /** A stream may retain far more than any window spans, and to count all that would only delay a first result. */
