@@ -51,6 +51,23 @@ A loop now begins 25 ms of handshakes between two looks at its sockets, the newe
 
 So the waste is halved, but the cold JVM still sets the pace. Training the AOT cache on MQTT and TLS, and putting off the vector loops, were not tried: both would change how soon a node is warm for the main job.
 
+## Measured
+
+`surety bench faults --faults 7 --node-count 5 --node-cores 2 --window 20 --check-homes 300` ran on sixteen cores, with `--protocol mqtt` beside `--protocol mqtt_json --tls`. `8fcf53d6` and `e7089402` took turns, trained, on seeds 825371 to 825373.
+The homes were traced, and otherwise as before. No answer was wrong. The host was crowded only in the first run of the old code. The scripts are in `e7089402`.
+
+| | | before | after |
+| --- | --- | --- | --- |
+| plain | **refused though on time** | 6,379; 33; 0 | **0, 0, 0** |
+| | slowest acknowledgement, s | 9.8, 6.3, 5.2 | 4.4, 4.6, 5.2 |
+| | slowest result, ms | 9,364; 183; 158 | 171, 178, 324 |
+| TLS | **refused though on time** | 7,910; 5,915; 16,137 | **0, 0, 0** |
+| | attempts that timed out | 24,120; 17,893; 16,392 | 11,709; 11,922; 13,121 |
+| | slowest acknowledgement, s | 27.3, 16.4, 20.0 | 14.4, 13.7, 14.1 |
+| | slowest result, s | 34.7, 16.6, 19.6 | 16.8, 15.4, 16.5 |
+
+The plain runs of the new code hardly needed the rule. **With TLS, results wait about 16 s** for the homes, and are labelled as delayed. That node has twice the devices for each core that the manual advises.
+
 ## What is left
 
 - Under 32 stragglers, or a crowd that stops coming for longer than it has been away, are still `late`. So are devices for which no node has room.
