@@ -166,7 +166,7 @@ public final class ManifestCompiler {
             if (running.name().equals(name)
                     && running.sql().strip().equals(sql.strip())
                     && keepsItsSchema(running.stream())) {
-                return new TaskDefinition(name, running.sql(), contract, retainMs, running.stream(), running.plan());
+                return running.withTerms(contract, retainMs);
             }
         }
         try {

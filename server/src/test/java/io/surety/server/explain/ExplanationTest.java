@@ -1,6 +1,7 @@
 package io.surety.server.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.Redundancy;
 import io.surety.query.manifest.Manifest;
@@ -40,6 +41,18 @@ class ExplanationTest {
                         "the stored readings, with outliers_1h (running), outliers_24h (running), typical_plug");
         assertThat(explain("median_while_on", example("plug-medians"), voltline).shares())
                 .containsExactly("nothing");
+    }
+
+    @Test
+    void aRunningGraphIsExplainedAndCheckedAsANewOneIs() throws IOException {
+        Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
+        Manifest running = voltline.with(ManifestCompiler.compile(example("grid"), voltline));
+        assertThat(explain("feeder_losses", example("grid"), running).graph())
+                .isNotEmpty()
+                .isEqualTo(explain("feeder_losses", example("grid"), voltline).graph());
+        String hasty = example("grid").replaceAll("ceiling: \\w+", "ceiling: 1ms");
+        assertThatThrownBy(() -> ManifestCompiler.compile(hasty, running))
+                .hasMessageContaining("would break a running task");
     }
 
     @Test

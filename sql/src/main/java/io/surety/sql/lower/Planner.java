@@ -1,7 +1,6 @@
 package io.surety.sql.lower;
 
 import io.surety.protocol.Column;
-import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.GlobalAggregate;
@@ -134,12 +133,6 @@ public final class Planner {
                         && new Measure(null, other.filter()).equals(global.measure()))
                 .findFirst()
                 .orElse(global.measure());
-        if (measure.filter() == null
-                && measure.value() != null
-                && measure.value().canBeNull()) {
-            // Counts with no filter are taken to have every reading, and give slide_readings.
-            measure = new Measure(measure.value(), Expression.Literal.of(1, ColumnType.BOOLEAN));
-        }
         Expression self = new Expression.Global(index, global.type());
         String name = shown.stream()
                 .filter(candidate -> candidate.value() instanceof Expression.Call guarded
