@@ -39,6 +39,7 @@ It saved 13.0 and 13.2 million readings a second before, and 13.2, 14.3 and 13.0
 - I took the planner to treat every call as possibly null. It looked for a literal `NULL`, so a global query gave no row while the column was null throughout. A simulation with a brute force found that.
 - I then took `slide_readings` to have a like bug, since it comes from the first counts with no filter, and changed the planner before I had seen it fail. It does not: the test for a row comes first, and counts every reading. The change is out again, and `SlideReadingsTest` stays.
 - A dry run of the change failed with 500 on a real cluster, as it did for any manifest with a join that already ran. Compiling a running task dropped its vertices, which also left its contract unchecked against its inputs.
+- At first any column that a partition lacked read as zeros, so a damaged plan ran on where it should fail. Three tests of defects showed that. Only one that the plan takes for codes may be lacking now.
 - Rows that wait for a loan of `max_rate` come back from the log with the partition's columns, which may be more than they arrived with. Decoding them by the old schema would have halted the node.
 - An MQTT mapping reads an array by index only if all its pointers are indexes. A column that the mapping does not name has a pointer by default, so appending one would have broken such mappings.
 

@@ -192,7 +192,7 @@ final class PlanPrinter {
     }
 
     private String column(int index) {
-        return schema.columns().get(index).name();
+        return schema.columns().get(index).name().strip();
     }
 
     private static <T> String join(List<T> items, Function<T, String> text) {

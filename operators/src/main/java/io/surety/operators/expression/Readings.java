@@ -5,6 +5,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Input;
 import io.surety.query.plan.Measure;
+import io.surety.query.plan.Operator;
 import io.surety.storage.block.KeyTable;
 import io.surety.storage.block.Tiles;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,23 @@ public final class Readings {
     public static int plainColumnOf(Measure measure, StreamSchema schema) {
         return measure.filter() == null
                         && measure.value() instanceof Input input
+                        && input.index() < schema.requiredColumns()
                         && !schema.keyColumns().contains(input.index())
                 ? input.index()
                 : -1;
     }
 
     public Vector evaluate(Expression expression) {
-        return new Evaluator(tile.size(), this::column).evaluate(expression);
+        return new Evaluator(tile.size(), input -> column(known(input, expression))).evaluate(expression);
+    }
+
+    /** A partition may lack only a column that was appended. Any other would pass for zeros. */
+    private Input known(Input input, Expression whole) {
+        if (input.index() >= schema.columns().size()
+                && !whole.contains(Expression.Call.of(Operator.DECODE, input.type(), input)::equals)) {
+            throw new IllegalArgumentException("a block has no column " + input.index());
+        }
+        return input;
     }
 
     /**

@@ -5,6 +5,7 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.graph.FlatRows;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.KeyTable;
@@ -21,8 +22,9 @@ public final class BlockReadings {
 
     /** A slide's readings in the block's order, with those columns that a schema names. */
     public static List<ReadingBatch> of(BlockSource source, long slide, StreamSchema wanted) {
-        List<String> names =
-                source.schema().columns().stream().map(Column::name).toList();
+        List<String> names = FlatRows.heldColumnsOf(source.schema()).stream()
+                .map(Column::name)
+                .toList();
         int[] stored = wanted.columns().stream()
                 .mapToInt(column -> names.indexOf(column.name()))
                 .toArray();
@@ -47,7 +49,7 @@ public final class BlockReadings {
         int[] ids = tile.keyIds();
         for (int column = 0; column < stored.length; column++) {
             int keyPosition = source.schema().keyColumns().indexOf(stored[column]);
-            if (stored[column] < 0) {
+            if (stored[column] < 0 && FlatRows.isCoded(batch.schema().columns().get(column))) {
                 Arrays.fill(batch.longs(column), first, first + rows, NullCodes.codeOf(NullCodes.NULL));
             } else if (keyPosition < 0) {
                 System.arraycopy(tile.values(stored[column]), 0, batch.longs(column), first, rows);

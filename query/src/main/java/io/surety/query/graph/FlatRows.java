@@ -16,7 +16,23 @@ public final class FlatRows {
     public static final int TIME = 0;
     public static final int PRESENT = 1;
 
+    /** Ends the name of a column of codes. No declared name has it. */
+    private static final String CODED = "\t";
+
     private FlatRows() {}
+
+    /** A stream's columns as vertices name them. */
+    public static List<Column> heldColumnsOf(StreamSchema stream) {
+        return Stream.concat(
+                        stream.columns().stream().limit(stream.requiredColumns()),
+                        stream.nullable().stream().map(column -> new Column(column.name() + CODED, column.type())))
+                .toList();
+    }
+
+    /** Whether one of those may be null, so that a partition may have yet to gain it. */
+    public static boolean isCoded(Column held) {
+        return held.name().endsWith(CODED);
+    }
 
     public static int valueOf(int column) {
         return 2 + 2 * column;

@@ -33,7 +33,7 @@ public sealed interface Origin {
     record Ingested(StreamDefinition stream) implements Origin {
         @Override
         public List<Column> columns() {
-            return stream.schema().columns();
+            return FlatRows.heldColumnsOf(stream.schema());
         }
 
         @Override
