@@ -76,7 +76,7 @@ final class Judge {
     private final Homes homes;
     private final AwaitedLoans loans;
     private final @Nullable TableHistory table;
-    private final Headway headway;
+    private final Occupancy occupancy;
     private final FutureRefusals refusals;
 
     private final Cursor[] cursors = new Cursor[CURSORS];
@@ -87,12 +87,6 @@ final class Judge {
     private ReadingBatch batch;
     private long batchNumber;
 
-    /** What the listed, placed and packed readings count as. */
-    private long openReadings;
-
-    private long placedBytes;
-    private long weightOfSeconds;
-    private Room room = Room.MOST;
     private int version = Formats.VERSION;
 
     private long clockMs;
@@ -123,6 +117,7 @@ final class Judge {
             Holds holds,
             EarlyCloses early,
             AwaitedLoans loans,
+            Occupancy occupancy,
             @Nullable TableHistory table) {
         this.table = table;
         this.loans = loans;
@@ -136,7 +131,7 @@ final class Judge {
         this.allowances = allowances;
         schema = spec.schema();
         homes = new Homes(schema);
-        headway = new Headway(store, cutoffs);
+        this.occupancy = occupancy;
         refusals = cutoffs.refusals();
         mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
         checks = new RowChecks(schema);
@@ -225,51 +220,12 @@ final class Judge {
         return Long.MIN_VALUE;
     }
 
-    /** The open readings, and as many more as their seconds and the remembered refusals count as. */
-    long openWeight() {
-        return openReadings + weightOfSeconds + refusals.rowCount();
-    }
-
-    /** What of that counts against the room. */
-    private long takenRoom() {
-        return cutoffs.oldRules() ? openReadings : openWeight();
-    }
-
     /** Whether the next slide would close once it is due, but for a loan. That is no hold, and gives late rows no more time. */
     private boolean waitsOnlyForLoan(long atMs) {
         return store.closedThrough() >= loans.freeThrough() && holds.releaseAtMs() <= atMs;
     }
 
-    /** With what it pays in advance. */
-    long chargedWeight() {
-        return openWeight() + headway.weight(openWeight());
-    }
-
-    boolean hasRoom() {
-        return usedRoom() < room.openReadings();
-    }
-
-    long usedRoom() {
-        return takenRoom() + weightOfAccounts();
-    }
-
-    /** That of the last entry. */
-    Room room() {
-        return room;
-    }
-
-    /** In open readings. */
-    private long weightOfAccounts() {
-        return cutoffs.oldRules() ? 0 : (allowances.heapBytes() + tableBytes()) / Room.bytesPerOpenReading(schema);
-    }
-
-    /** What a table's rows take, with a snapshot's copy of them. */
-    long tableBytes() {
-        return table == null ? 0 : 2 * table.heapBytes();
-    }
-
     void follow(Entry entry) {
-        room = entry.room();
         version = entry.version();
     }
 
@@ -283,18 +239,10 @@ final class Judge {
 
     /** The open slides have changed by other means than a verdict. */
     void recount() {
-        placedBytes = store.placedBytes();
-        openReadings = store.listedRows()
-                + Room.weightOfPlaced(schema, placedBytes)
-                + Room.weightOfPacked(schema, store.packedBytes() + spills.heapBytes());
-        weighSeconds();
+        occupancy.recount();
         for (Cursor cursor : cursors) {
             cursor.readings = null;
         }
-    }
-
-    private void weighSeconds() {
-        weightOfSeconds = Room.weightOfSeconds(schema, store.openSlides());
     }
 
     /** Null if the row was saved. */
@@ -341,15 +289,15 @@ final class Judge {
             if (cutoffs.oldRules()) {
                 return Finding.DEFERRED;
             }
-            if (mayExceed || takenRoom() < cursor.mostOpenReadings) {
+            if (mayExceed || occupancy.takenRoom() < cursor.mostOpenReadings) {
                 if (arrivalMs != Command.Ingest.AFTER_LOAN) {
                     loans.add(slide, arrivalMs);
                 }
                 return Finding.DEFERRED;
             }
         }
-        boolean full = takenRoom() >= cursor.mostOpenReadings
-                || (readings == null && store.openSlides() >= room.openSeconds());
+        boolean full = occupancy.takenRoom() >= cursor.mostOpenReadings
+                || (readings == null && store.openSlides() >= occupancy.room().openSeconds());
         if (full && !mayExceed) {
             holds.turnedAway(slide, clockMs);
             return Finding.NO_ROOM;
@@ -360,11 +308,13 @@ final class Judge {
         }
         int id = knownId != HashKeyTable.ABSENT
                 ? knownId
-                : keys.add(batch, row, store.floor(), (mayExceed ? Room.MOST : room).keys());
+                : keys.add(batch, row, store.floor(), (mayExceed ? Room.MOST : occupancy.room()).keys());
         if (id == HashKeyTable.ABSENT) {
             return keys.size() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
         }
-        if (table != null && mayExceed && (full || (id != knownId && keys.weight() > room.keys()))) {
+        if (table != null
+                && mayExceed
+                && (full || (id != knownId && keys.weight() > occupancy.room().keys()))) {
             table.noteExtraDeletion(slide);
         }
         SilentHold hold = knownId == HashKeyTable.ABSENT ? early.present() : null;
@@ -374,26 +324,15 @@ final class Judge {
         if (readings == null) {
             readings = store.openOrStart(slide);
             point(cursor, readings);
-            weighSeconds();
+            occupancy.weighSeconds();
         }
         keys.noteReading(id, timeMs, batch.sequenceOf(row));
         int listedBefore = readings.listedRows();
         long bytesBefore = readings.placedBytes();
         readings.add(id, batch, row);
-        weighGrowth(readings, listedBefore, bytesBefore);
+        occupancy.weighGrowth(readings, listedBefore, bytesBefore);
         cursor.room--;
         return null;
-    }
-
-    /** Gives just what {@link #recount} would, as a replica that starts from a snapshot does that. */
-    private void weighGrowth(SlideReadings readings, int listedBefore, long bytesBefore) {
-        openReadings += readings.listedRows() - listedBefore;
-        long moreBytes = readings.placedBytes() - bytesBefore;
-        if (moreBytes != 0) {
-            openReadings -= Room.weightOfPlaced(schema, placedBytes);
-            placedBytes += moreBytes;
-            openReadings += Room.weightOfPlaced(schema, placedBytes);
-        }
     }
 
     private boolean isEarly(long timeMs, long slide) {
@@ -421,7 +360,7 @@ final class Judge {
     }
 
     void remember(long digest) {
-        refusals.remember(digest, room);
+        refusals.remember(digest, occupancy.room());
     }
 
     /** Null unless the row's identity is among a slide's readings, or may be in a spill that the leader has not searched. */
@@ -470,14 +409,14 @@ final class Judge {
         }
         int from = saved + 1;
         // Each row might open a tile.
-        long sureToFit =
-                Math.max(0, cursor.mostOpenReadings - takenRoom()) / (store.isPlacing() ? mostWeightOfTile : 1);
+        long sureToFit = Math.max(0, cursor.mostOpenReadings - occupancy.takenRoom())
+                / (store.isPlacing() ? mostWeightOfTile : 1);
         int most = (int) Math.min(Math.min(end - from, sureToFit), Math.min(cursor.room, ownRoomIn(cursor)));
         int listedBefore = cursor.readings.listedRows();
         long bytesBefore = cursor.readings.placedBytes();
         int to = cursor.readings.addWhileNew(batch, from, from + most, numbered.ids(), store.keys());
         cursor.room -= to - from;
-        weighGrowth(cursor.readings, listedBefore, bytesBefore);
+        occupancy.weighGrowth(cursor.readings, listedBefore, bytesBefore);
         return to - 1;
     }
 
@@ -525,12 +464,9 @@ final class Judge {
         point(cursor, store.open(slide));
         cursor.tooLate = tooLate(slide);
         cursor.closedEarly = slide <= early.through() ? early.present() : null;
-        long forReadings = room.openReadings() - weightOfAccounts();
-        cursor.mostOpenReadings = version >= Formats.ANY_SPILLS
-                ? headway.limitFor(slide, openWeight(), forReadings)
-                : forReadings - (holds.any() ? headway.oldReserveFor(slide, room) : 0);
+        cursor.mostOpenReadings = occupancy.limitFor(slide, version, holds.any());
         cursor.mostOwnReadings = Room.readingsOfOneSecond(
-                Math.max(room.openReadings(), cursor.mostOpenReadings),
+                Math.max(occupancy.room().openReadings(), cursor.mostOpenReadings),
                 store.isPlacing() ? store.keys().size() : 0);
         cursor.mayBeRefused = !dated && refusals.hasRowsOf(slide);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);

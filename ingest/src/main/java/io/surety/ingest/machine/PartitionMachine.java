@@ -64,6 +64,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Allowances allowances;
     private final AwaitedLoans loans = new AwaitedLoans();
     private final @Nullable TableHistory table;
+    private final Occupancy occupancy;
     private final Judge judge;
     private final Spiller spiller;
     private final Footprint footprint;
@@ -96,8 +97,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         early = new EarlyCloses(store, spills, tenure::through);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         table = spec.schema().ofTable() ? new TableHistory(spec.schema()) : null;
-        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, table);
-        spiller = new Spiller(store, spills, judge);
+        occupancy = new Occupancy(store, spills, allowances, cutoffs, table);
+        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, occupancy, table);
+        spiller = new Spiller(store, spills, occupancy, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
         store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
@@ -139,7 +141,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public boolean needsRecall() {
-        return spiller.wantsEarlyRecall(judge.room())
+        return spiller.wantsEarlyRecall(occupancy.room())
                 || (spills.oldestSlide() <= store.closedThrough() + 1 && releaseAtMs() <= clockMs);
     }
 
@@ -277,6 +279,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         followTerms(entry, endMs);
+        occupancy.follow(entry);
         judge.follow(entry);
         if (entry.version() >= Formats.ANY_SPILLS) {
             spiller.makeRoom(entry.room());
@@ -294,7 +297,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         store.raiseFloor(safeFloor(entry.floor()));
         if (table != null) {
-            table.follow(store.floor(), entry.room().isCrowdedBy(judge.usedRoom()));
+            table.follow(store.floor(), entry.room().isCrowdedBy(occupancy.usedRoom()));
         }
         if (entry.version() >= Formats.FREED_KEYS) {
             store.keys().freeThrough(store.floor());
@@ -395,12 +398,12 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public long openBytes() {
-        return Room.bytesOf(store.schema(), 0, judge.openWeight()) + judge.tableBytes();
+        return Room.bytesOf(store.schema(), 0, occupancy.openWeight()) + occupancy.tableBytes();
     }
 
     /** The same at every replica. */
     private long neededBytes() {
-        return Room.bytesOf(store.schema(), store.keys().weight(), judge.openWeight()) + judge.tableBytes();
+        return Room.bytesOf(store.schema(), store.keys().weight(), occupancy.openWeight()) + occupancy.tableBytes();
     }
 
     private static long readNeededBytes(ByteReader in, int version) {
@@ -440,9 +443,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
-                footprint.bytes(judge.chargedWeight())
+                footprint.bytes(occupancy.chargedWeight())
                         + allowances.heapBytes()
-                        + judge.tableBytes()
+                        + occupancy.tableBytes()
                         + early.heapBytes()
                         + holds.habits().heapBytes(),
                 retired ? 0 : store.keys().weight());
@@ -455,7 +458,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                 return judge.judge(ingest, clockMs);
             }
             case Command.Lend lend -> {
-                return allowances.lend(lend, judge::hasRoom);
+                return allowances.lend(lend, occupancy::hasRoom);
             }
             case Command.Close(long through) -> cutoffs.closeThrough(through, endMs);
             case Command.CloseEarly close -> {

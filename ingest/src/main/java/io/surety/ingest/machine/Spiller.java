@@ -27,11 +27,13 @@ final class Spiller {
 
     private final BlockStore store;
     private final Spills spills;
+    private final Occupancy occupancy;
     private final Judge judge;
 
-    Spiller(BlockStore store, Spills spills, Judge judge) {
+    Spiller(BlockStore store, Spills spills, Occupancy occupancy, Judge judge) {
         this.store = store;
         this.spills = spills;
+        this.occupancy = occupancy;
         this.judge = judge;
     }
 
@@ -44,7 +46,7 @@ final class Spiller {
         Room room = entry.room();
         boolean maySpill = entry.version() >= Formats.SPILLS && entry.version() < Formats.ANY_SPILLS;
         boolean tight = maySpill
-                && judge.openWeight() > room.openReadings() / 2
+                && occupancy.openWeight() > room.openReadings() / 2
                 && store.looseRowsThrough(through) > room.openReadings() / 8;
         if (store.packThrough(through, tight, entry.version() >= Formats.ANY_SPILLS)) {
             judge.recount();
@@ -81,8 +83,8 @@ final class Spiller {
     boolean wantsEarlyRecall(Room room) {
         long slide = spills.oldestSlide();
         return slide <= store.closedThrough() + SLIDES_ON_THE_HEAP / 2
-                && !room.isCrowdedBy(judge.usedRoom())
-                && !room.isNearlyFilledBy(judge.usedRoom() + weightOf(spills.bytesOf(slide)));
+                && !room.isCrowdedBy(occupancy.usedRoom())
+                && !room.isNearlyFilledBy(occupancy.usedRoom() + weightOf(spills.bytesOf(slide)));
     }
 
     /**
@@ -95,18 +97,18 @@ final class Spiller {
 
     /** Tight packing makes small pages, each of which costs heap even on disk, so it takes more to call for it. */
     private boolean wantsPacking(Room room, boolean tight) {
-        boolean crowded = room.isCrowdedBy(judge.usedRoom()) || store.looseRows() > MOST_LOOSE;
+        boolean crowded = room.isCrowdedBy(occupancy.usedRoom()) || store.looseRows() > MOST_LOOSE;
         return crowded && store.packableRows(tight) > room.least() / (tight ? 8 : 32);
     }
 
     /** Once the room is filling, and the pages are worth a write. */
     private boolean wantsSpill(Room room, int keptSlides) {
-        return judge.openWeight() > room.least() / 4
+        return occupancy.openWeight() > room.least() / 4
                 && weightOf(spills.bytesPast(store.closedThrough() + keptSlides)) > room.least() / 32;
     }
 
     private boolean wantsSpillOfAll(Room room) {
-        return room.isNearlyFilledBy(judge.usedRoom()) && wantsSpill(room, 1);
+        return room.isNearlyFilledBy(occupancy.usedRoom()) && wantsSpill(room, 1);
     }
 
     private void pack(boolean tight) {
