@@ -64,6 +64,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [One view for a task's subscribers](shared-views.md)
 - [Shuffling partial aggregates](shuffling-partial-aggregates.md)
 - [The grid example, cold and through faults](a-cold-grid.md)
+- [A late reader waited 1.3 s for a replica that was further behind](late-readers.md)
 
 ### Replication and faults
 
@@ -71,6 +72,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The replication library, and how much of it to use](replication-library.md)
 - [Taking over at the close](takeover.md)
 - [Telling a busy leader from a broken one](busy-or-broken.md)
+- [A starved leader is replaced, but that is not why results are a second late](starved-leaders.md)
 - [Surviving two losses](surviving-two.md)
 - [Replicas that only store](storing-replicas.md)
 - [The old-disk guard](old-disk-guard.md)
