@@ -10,7 +10,7 @@ streams:
       - {topic: "homes/{home}/#", when: "/plug:*/w", json: {plug: "*", load: "/plug:*/w"}}
       - {topic: "bare/{home}/{plug}", csv: [load], time: arrival}
   requests:
-    columns: {ts: TIMESTAMP, service: VARCHAR, id: BIGINT, millis: BIGINT}
+    columns: {ts: TIMESTAMP, service: VARCHAR, id: BIGINT, millis: BIGINT, bytes: BIGINT NULL}
     time: ts
     time_zone: Europe/Berlin
     key: [service]
@@ -31,6 +31,6 @@ tasks:
     contract: {quality: exact, ceiling: 2s, fallback: {rank_error: 0.1, min_coverage: 0.5}}
   services:
     sql: |
-      SELECT service, COUNT(*) AS n, SUM(millis) AS total
+      SELECT service, COUNT(*) AS n, SUM(millis) AS total, SUM(bytes) AS sent
       FROM HOP(TABLE requests, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '4' SECOND) GROUP BY window_end, service
     contract: {ceiling: 2s}

@@ -92,6 +92,9 @@ final class Specimen {
             batch.strings(1)[row] = "service " + row % 5;
             batch.longs(2)[row] = row;
             batch.longs(3)[row] = (long) row * row;
+            if (row % 2 == 0) {
+                batch.longs(4)[row] = row - 4L;
+            }
         }
         return batch;
     }

@@ -27,9 +27,9 @@ final class TextTarget {
     static final String CSV =
             "\uFEFFts,Service,id,note,millis\r\n1800000004.5,\"a, \"\"b\"\"\",1,,15e-1\r\n\r\n2027-01-15T09:00:05+01:00,é,2,x,-7\n";
     static final String NDJSON = """
-            {"ts": 1800000004, "service": "a\\u00e9\\n", "id": "1", "millis": 1.5e2, "more": {"x": [1, null]}}
+            {"ts": 1800000004, "service": "a\\u00e9\\n", "id": "1", "millis": 1.5e2, "bytes": -3, "more": {"x": [1, null]}}
 
-            {"ts": "2027-01-15 09:00:05", "SERVICE": "b", "id": 2, "millis": NaN}
+            {"ts": "2027-01-15 09:00:05", "SERVICE": "b", "id": 2, "bytes": null, "millis": NaN}
             """;
 
     private static final String AUTUMN = """
