@@ -1,19 +1,26 @@
 package io.surety.operators.graph;
 
+import static io.surety.query.plan.Operator.DECODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.operators.expression.Readings;
+import io.surety.operators.expression.Vector;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.HashRange;
+import io.surety.protocol.NullCodes;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.graph.FlatRows;
 import io.surety.query.graph.History;
 import io.surety.query.graph.OperatorSpec;
+import io.surety.query.plan.Expression;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.Tiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -64,6 +71,27 @@ class RekeyTest {
                         .flatMap(batch -> rowsOf(batch, 1, 4))
                         .toList())
                 .isEqualTo(rowsOf(large, 1, 4).toList());
+    }
+
+    @Test
+    void aColumnThatAPartitionHasYetToGainIsNull() {
+        SingleMachine machine = new SingleMachine(1);
+        SlideLog log = SlideLog.open(machine.disk(), "blocks", machine.loop());
+        BlockStore blocks = new BlockStore(BY_HOME, () -> log, 0, 1);
+        blocks.addAll(readings(50, 1));
+        blocks.closeThrough(1);
+        StreamSchema wider = BY_HOME.withNullable(List.of(new Column("appended", ColumnType.BIGINT)));
+        int column = wider.requiredColumns();
+
+        StreamSchema wanted = FlatRows.schemaOf(FlatRows.heldColumnsOf(wider), List.of(1));
+        assertThat(BlockReadings.of(blocks, 1, wanted).getFirst().longs(column))
+                .containsOnly(NullCodes.codeOf(NullCodes.NULL));
+        Tiles tile = blocks.read(1).tiles();
+        assertThat(tile.next()).isTrue();
+        Vector values = new Readings(blocks.schema(), tile, blocks.keys())
+                .evaluate(
+                        Expression.Call.of(DECODE, ColumnType.BIGINT, new Expression.Input(column, ColumnType.BIGINT)));
+        assertThat(IntStream.range(0, 50)).noneMatch(values::hasValue);
     }
 
     private static List<Span.Item> rekey(ReadingBatch readings, long last) {
