@@ -14,16 +14,16 @@ The longest pages for users are HTTP, loading files and the two on MQTT. Nearly 
 
 ## The second attempt
 
-With the new features, `docs/*.md` was back at 35,500 words. The first attempt had also made it hard to read: sentences had been squeezed until they leaned on words that only the authors knew.
+With the new features, `docs/*.md` had 32,700 words. The first attempt had also made it hard to read: sentences had been squeezed until they leaned on words that only the authors knew.
 
 So each page was written again from an empty file, starting from what its reader wants to do and one example. The wrong guess had been that every rule needs a line. A rule was kept if a user must know it *before* meeting it.
 
 | what went | where it still is |
 | --- | --- |
-| Lists of commands, options and metrics | `--help` and `/metrics` |
+| Lists of options | `--help` |
 | What is refused, and why | The refusal, which names the cause and the cure |
 | Corners of [ambiguous text](doubts-in-text.md), [MQTT resends](replicated-mqtt-sessions.md), [mapped arrays](array-items-and-flawed-json.md) and [Connect](what-connect-does-unasked.md) | Those entries, and the tests |
 | The simulation's checks and the audit's scripts, one by one | Their own folders |
-| When a task stops waiting, and how a worker shares its time | `Deadlines` and `Worker` |
+| Every thread, and how a worker divides its time | The code that starts them, and `Worker` |
 
-That left under 22,000 words, with nothing moved to `docs/internals/`. Running the examples that were kept found [two faults in restores](salvage.md#derived-streams).
+That left about 19,600 words, with nothing moved to `docs/internals/`. Running the examples that were kept found [two faults in restores](salvage.md#derived-streams).
