@@ -36,10 +36,12 @@ test("a banner counts the silent homes, while the others' rows go on", async (co
   });
   cluster.surety(JSON.stringify(MANIFEST), "apply", "-");
   const first = Math.ceil(Date.now() / 1000);
-  const silentFrom = first + 6;
+  let silentFrom = Infinity;
   (async () => {
     for (let second = first; sending; ) {
-      await sleep(Math.max(50, (second - 2) * 1000 - Date.now()));
+      await sleep(Math.max(50, (second - 6) * 1000 - Date.now()));
+      // A slow start may lose the first seconds, so the homes' rhythm counts from when the sender has got ahead.
+      if (second > first && (second - 4) * 1000 > Date.now()) silentFrom = Math.min(silentFrom, second + 6);
       const rows = Array.from({ length: second < silentFrom ? HOMES : HOMES - 60 }, (_, home) => `${second},${home},1`);
       await cluster.post("streams/readings/readings", "text/csv", `ts,home,load\n${rows.join("\n")}`).then(() => second++, () => {});
     }

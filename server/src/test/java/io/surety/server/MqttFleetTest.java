@@ -133,7 +133,8 @@ class MqttFleetTest {
         client.send(MqttMessageBuilders.connect()
                 .protocolVersion(MqttVersion.MQTT_5)
                 .clientId("a")
-                .keepAlive(1)
+                // Long enough that a stall of this thread is not taken for silence.
+                .keepAlive(6)
                 .build());
         client.readConnAck();
         Thread.sleep(200);
@@ -141,6 +142,6 @@ class MqttFleetTest {
         client.sendHex(packet(1, "1,1,0"));
         client.readAck();
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.KEEP_ALIVE_TIMEOUT);
-        assertThat(Duration.ofNanos(System.nanoTime() - sentAtNs)).isGreaterThanOrEqualTo(Duration.ofMillis(1500));
+        assertThat(Duration.ofNanos(System.nanoTime() - sentAtNs)).isGreaterThanOrEqualTo(Duration.ofSeconds(9));
     }
 }
