@@ -125,6 +125,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Webhooks: who sends, where the cursor lives, and where the secrets do](webhooks.md)
 - [Kafka records by row](kafka-rows.md)
 - [PostgreSQL's protocol: whose engine, and in which process](postgresql.md)
+- [The same queries, put to PostgreSQL](postgresql-second-reading.md)
 - [Certificates before there is a cluster](secrets.md)
 - [Counting every result once, for longer than it is kept](the-record.md)
 - [The dashboard, metrics and log are views of the status](watching-from-the-status.md)

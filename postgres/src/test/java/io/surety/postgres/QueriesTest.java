@@ -71,6 +71,17 @@ class QueriesTest extends Fixture {
         assertThat(results.reads).containsOnly("20-20", "50-50");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            select window_end, lag(load) over (partition by home order by window_end) as x from loads | 400
+            select window_end, load as x from loads order by window_end limit 600 | 100
+            """)
+    void aFilterOnWhatNeedsEveryRowReadsThemAllButMustBeRetained(String inner, String count) throws SQLException {
+        String from = "select count(x) from (" + inner + ") t where window_end >= ";
+        assertThat(ask(from + "'2027-01-15 08:01:00Z'")).containsExactly(count);
+        refused(from + "'2020-01-01'", "72000");
+    }
+
     @Test
     void theNewestTimeCanBeJoinedWith() throws SQLException {
         assertThat(ask("with n as (select max(window_end) as t from loads)"

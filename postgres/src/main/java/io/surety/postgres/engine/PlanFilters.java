@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -50,6 +51,9 @@ record PlanFilters(JsonNode input) {
                 case "LOGICAL_FILTER" -> Box.both(used, new PlanFilters(child).all(operator.path("expressions")));
                 case "LOGICAL_PROJECTION" -> used;
                 case "LOGICAL_COMPARISON_JOIN" -> new PlanFilters(child).joining(operator, side);
+                // These need every row, but the range that is asked of them must still be retained.
+                case "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT" ->
+                    Stream.concat(ALL.stream(), used.stream()).toList();
                 default -> ALL;
             };
             visit(child, passing, wanted);
@@ -188,6 +192,7 @@ record PlanFilters(JsonNode input) {
                 below.columnOf(input.path("expressions").path(index));
             case "LOGICAL_FILTER" ->
                 below.columnAt(input.path("projection_map").path(index).asInt(index));
+            case "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT" -> below.columnAt(index);
             default -> -1;
         };
     }
