@@ -68,9 +68,12 @@ The homes were traced, and otherwise as before. No answer was wrong. The host wa
 
 The plain runs of the new code hardly needed the rule. **With TLS, results wait about 16 s** for the homes, and are labelled as delayed. That node has twice the devices for each core that the manual advises.
 
+With everything on eight cores of a busy machine, the old code refused 0 and 34,683 without TLS, and 16,836 with it. The new refused none in two runs of each. There the homes' own threads fell behind with TLS, and results waited 20 and 33 s.
+
 ## What is left
 
 - Under 32 stragglers, or a crowd that stops coming for longer than it has been away, are still `late`. So are devices for which no node has room.
+- A crowd must begin to arrive before its second is due, or be large enough to make it short.
 - A node that is still starting holds a CONNECT for up to 5 s.
 
 `LatecomersTest` has the rule and its price, `MqttFleetTest` the port's count, and `HandshakesTest` the turns.

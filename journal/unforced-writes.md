@@ -38,7 +38,7 @@ A file that has 8 MiB unforced is now forced in the background. That is in `Host
 | longest wait of a log then, ms | 98, 601 | under 50, twice |
 | worst result, ms | 535; 3,054 | 573, 451 |
 
-The burst is gone. **No gain in the worst result is shown**, since the 3 s fell in no burst.
+The burst is gone. **No gain in the worst result is shown**, since the 3 s fell in no burst. One more run with nine faults, of `8b52ffd6`, had a worst result of 323 ms.
 
 | option | why not |
 | --- | --- |
