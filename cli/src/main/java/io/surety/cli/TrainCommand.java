@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.surety.api.Redundancy;
 import io.surety.bench.Examples;
+import io.surety.bench.Site;
 import io.surety.bench.Voltline;
 import io.surety.bench.cluster.Directories;
 import io.surety.cli.local.Layout;
@@ -66,7 +67,7 @@ final class TrainCommand implements Callable<Integer> {
     /** The first node, which records, also takes the manifest and the subscribers. */
     private void work(List<String> urls) throws IOException, InterruptedException {
         List<String> first = urls.subList(0, 1);
-        ClusterApi api = new ClusterApi(first, Credentials.NONE);
+        ClusterApi api = new ClusterApi(first, Credentials.NONE).withPatience(Site.PATIENCE);
         api.apply(JOB.manifest("wall"), false);
         api.apply(Examples.scaled(Examples.text("grid.yaml"), GRID_HOUR_SECONDS), false);
         for (var task : JOB.tasks()) {
