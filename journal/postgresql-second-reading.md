@@ -28,8 +28,8 @@ So the slides were picked by one query, and another was run over them. The setti
 
 Then 2,093 random queries, with nested filters, joins, limits and window functions, went to both. 2,039 agreed, 54 were refused, and none differed.
 
-A range can still reach past what is retained with no error, if it is applied to a common table that is used twice.
-That inner query has no start, and so starts at the oldest.
+A range over a window function, a `LIMIT` or a common table that is used twice never reaches its scan. Such a range is now passed down beside "all rows", so it is checked but narrows nothing.
+For common tables it comes from a second plan, in which they are inlined.
 
 ## What held
 

@@ -75,11 +75,22 @@ class QueriesTest extends Fixture {
     @CsvSource(delimiter = '|', textBlock = """
             select window_end, lag(load) over (partition by home order by window_end) as x from loads | 400
             select window_end, load as x from loads order by window_end limit 600 | 100
+            select window_end, lag(sum(load)) over (order by min(seen)) as x from loads group by 1 | 40
+            select b.window_end, lag(a.load) over (order by a.seen) as x from loads a join loads b using (seen, home) | 400
+            select window_end as e, lag(load) over (order by seen) as x from (table loads union all table loads) u | 800
             """)
     void aFilterOnWhatNeedsEveryRowReadsThemAllButMustBeRetained(String inner, String count) throws SQLException {
-        String from = "select count(x) from (" + inner + ") t where window_end >= ";
+        String from = "select count(x) from (" + inner + ") t(e, x) where e >= ";
         assertThat(ask(from + "'2027-01-15 08:01:00Z'")).containsExactly(count);
         refused(from + "'2020-01-01'", "72000");
+    }
+
+    @Test
+    void eachUseOfACommonTableMustBeRetained() throws SQLException {
+        String query = "with t as (select window_end as e, sum(load) from loads group by 1)"
+                + " select (select count(*) from t), count(*) from t where e >= ";
+        assertThat(ask(query + "'2027-01-15 08:01:00Z'")).containsExactly("90|40");
+        refused(query + "'2020-01-01'", "72000");
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One session's tables and queries. */
 public final class Database implements AutoCloseable {
@@ -32,6 +33,8 @@ public final class Database implements AutoCloseable {
             "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
     private static final Pattern COMMON_TABLE =
             Pattern.compile("([\\w\"]++) ?(?:\\([^()]*+\\) ?)?as ?(?:not )?(?:materialized ?)?\\(");
+    private static final Pattern COMMON_QUERY =
+            Pattern.compile("\\bas ?(?:materialized ?)?(?=\\([( ]*+(?:select|with|values|from|table)\\b)");
     private static final Pattern NAMED_AFTER =
             Pattern.compile("(?s)(?:CAST\\()*+(?:\\w+\\.)?\"?([a-z_]\\w*?)(?:_star)?\"?(?:(?:\\(| AS ).*\\))?");
 
@@ -103,13 +106,20 @@ public final class Database implements AutoCloseable {
         List<Field> fields = fields(query);
         answer.begin(fields);
         Reading reads = Objects.requireNonNull(reading);
-        String sql =
-                checked(new SqlText("from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1), query.quoted()));
+        String code = "from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1);
+        String sql = checked(new SqlText(code, query.quoted()));
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(sql, false));
-            PlanFilters.wanted(sandbox.plans(sql, true))
+            List<JsonNode> plans = new ArrayList<>(sandbox.plans(sql, true).values());
+            // A common table that is used twice runs once, which hides the range that each use asks for.
+            String inlined = COMMON_QUERY.matcher(code).replaceAll("as not materialized ");
+            if (!inlined.equals(code)) {
+                plans.addAll(sandbox.plans(checked(new SqlText(inlined, query.quoted())), true)
+                        .values());
+            }
+            PlanFilters.wanted(plans)
                     .forEach((task, boxes) -> reads.want(catalog.table(task).orElseThrow(), boxes));
             if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Finds the rows that a query can use, in DuckDB's optimized plan. There constants are folded, and each filter is near
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 record PlanFilters(JsonNode input) {
     private static final List<Box> ALL = List.of(Box.ALL);
     private static final List<Box> UNCLEAR = List.of(Box.UNCLEAR);
+    private static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
     private static final BigDecimal FAR_SECONDS = BigDecimal.valueOf(1L << 40);
 
     /** A range of what one of these makes of a time is a range of time, which a range of its hour or weekday is not. */
@@ -33,7 +35,7 @@ record PlanFilters(JsonNode input) {
             "timezone|epoch.*|to_timestamp|date_trunc|time_bucket|age|year|floor|ceil|ceiling|round|trunc|[-+*/]+");
 
     /** By task. */
-    static Map<String, List<Box>> wanted(JsonNode plans) {
+    static Map<String, List<Box>> wanted(List<JsonNode> plans) {
         Map<String, List<Box>> wanted = new HashMap<>();
         plans.forEach(plan -> visit(plan, ALL, wanted));
         return wanted;
@@ -50,11 +52,11 @@ record PlanFilters(JsonNode input) {
             List<Box> passing = switch (text(operator, "type")) {
                 case "LOGICAL_FILTER" -> Box.both(used, new PlanFilters(child).all(operator.path("expressions")));
                 case "LOGICAL_PROJECTION" -> used;
-                case "LOGICAL_COMPARISON_JOIN" -> new PlanFilters(child).joining(operator, side);
-                // These need every row, but the range that is asked of them must still be retained.
-                case "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT" ->
-                    Stream.concat(ALL.stream(), used.stream()).toList();
-                default -> ALL;
+                // Others need all rows, and yet the range that is asked of them must be retained.
+                default ->
+                    Stream.concat(new PlanFilters(child).joining(operator, side).stream(), used.stream())
+                            .distinct()
+                            .toList();
             };
             visit(child, passing, wanted);
         }
@@ -64,12 +66,12 @@ record PlanFilters(JsonNode input) {
         return is(operator, "type", "LOGICAL_GET") && is(operator, "name", ResultsFunction.NAME);
     }
 
-    /** A subquery or a series of times that reads no task gives a range, but not before it runs. */
-    private List<Box> joining(JsonNode join, int side) {
-        boolean byTime = join.path("conditions")
+    /** A join with times that come from no task, such as a subquery's, gives a range, but not before it runs. */
+    private List<Box> joining(JsonNode operator, int side) {
+        boolean byTime = operator.path("conditions")
                 .valueStream()
                 .anyMatch(condition -> followsTime(condition.path(side == 0 ? "left" : "right")));
-        return byTime && Plans.within(join.path("children").path(1 - side)).noneMatch(PlanFilters::mayGiveResults)
+        return byTime && Plans.within(operator.path("children").path(1 - side)).noneMatch(PlanFilters::mayGiveResults)
                 ? UNCLEAR
                 : ALL;
     }
@@ -152,10 +154,10 @@ record PlanFilters(JsonNode input) {
     private boolean followsTime(JsonNode term) {
         if (is(term, "expression_class", "BOUND_CAST")) {
             return !text(term.path("return_type"), "id").matches("TIME( .*)?") && followsTime(term.path("child"));
-        } else if (is(term, "type", "BOUND_REF") && is(input, "type", "LOGICAL_PROJECTION")) {
-            return new PlanFilters(input.at("/children/0"))
-                    .followsTime(
-                            input.path("expressions").path(term.path("index").asInt(0)));
+        }
+        JsonNode origin = originOf(term);
+        if (origin != null) {
+            return below().followsTime(origin);
         }
         return KEEPS_ORDER.matcher(text(term, "name")).matches()
                 ? term.path("children").valueStream().anyMatch(this::followsTime)
@@ -164,7 +166,7 @@ record PlanFilters(JsonNode input) {
 
     private static @Nullable BigDecimal seconds(JsonNode constant) {
         JsonNode value = Plans.valueOf(constant);
-        boolean micros = typeOfConstant(constant).equals("TIMESTAMP WITH TIME ZONE");
+        boolean micros = typeOfConstant(constant).equals(TIMESTAMPTZ);
         return value.isNumber()
                         && (micros
                                 || (typeOfConstant(constant).equals("DOUBLE") && Double.isFinite(value.doubleValue())))
@@ -177,23 +179,41 @@ record PlanFilters(JsonNode input) {
 
     /** The table's column that a term is, or -1. */
     private int columnOf(JsonNode term) {
-        return is(term, "type", "BOUND_REF") ? columnAt(term.path("index").asInt(0)) : -1;
+        JsonNode origin = originOf(term);
+        if (origin != null) {
+            return below().columnOf(origin);
+        } else if (!is(term, "type", "BOUND_REF")) {
+            return -1;
+        } else if (isScan(input)) {
+            int index = term.path("index").asInt(0);
+            return input.path("column_indexes")
+                    .path(input.path("projection_ids").path(index).asInt(index))
+                    .path("index")
+                    .asInt(-1);
+        }
+        // Over a join or a union, any time counts that is not named as a task's own. All rows are read there anyway.
+        boolean mayBeTime = is(term.path("return_type"), "id", TIMESTAMPTZ)
+                && Plans.within(input)
+                        .filter(PlanFilters::isScan)
+                        .flatMap(scan -> scan.path("names").valueStream().skip(TableColumn.TIME + 1))
+                        .noneMatch(term.path("alias")::equals);
+        return mayBeTime ? TableColumn.TIME : -1;
     }
 
-    private int columnAt(int index) {
-        PlanFilters below = new PlanFilters(input.at("/children/0"));
-        return switch (text(input, "type")) {
-            case "LOGICAL_GET" ->
-                input.path("column_indexes")
-                        .path(input.path("projection_ids").path(index).asInt(index))
-                        .path("index")
-                        .asInt(-1);
-            case "LOGICAL_PROJECTION" ->
-                below.columnOf(input.path("expressions").path(index));
-            case "LOGICAL_FILTER" ->
-                below.columnAt(input.path("projection_map").path(index).asInt(index));
-            case "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT" -> below.columnAt(index);
-            default -> -1;
+    /** What one of the input's columns is, in terms of {@link #below}. Null for other terms, and where that is not known. */
+    private @Nullable JsonNode originOf(JsonNode term) {
+        int index = term.path("index").asInt(0);
+        return switch (is(term, "type", "BOUND_REF") ? text(input, "type") : "") {
+            case "LOGICAL_PROJECTION" -> input.path("expressions").path(index);
+            case "LOGICAL_AGGREGATE_AND_GROUP_BY" -> input.path("groups").path(index);
+            case "LOGICAL_FILTER", "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT", "LOGICAL_DISTINCT" ->
+                ((ObjectNode) term.deepCopy())
+                        .put("index", input.path("projection_map").path(index).asInt(index));
+            default -> null;
         };
+    }
+
+    private PlanFilters below() {
+        return new PlanFilters(input.at("/children/0"));
     }
 }
