@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ class RebuildPlanTest {
     private static final Set<String> LOST = Set.of("n5", "n6");
 
     private final Set<String> full = new HashSet<>();
+    private ToLongFunction<String> mostKeyBytes = _ -> 1L << 40;
 
     @Test
     void partsThatHaveLostTwoCopiesGoFirstAndAllNodesShareTheWork() {
@@ -106,7 +108,10 @@ class RebuildPlanTest {
         List<String> worstHit = placements(draft).get(10).replicas();
         full.addAll(placements(draft).get(20).replicas());
 
-        survey(draft, Set.copyOf(worstHit.subList(0, 2)));
+        // Heaps are over half full, and those of the worst choices a little less so.
+        mostKeyBytes = node -> (worstHit.contains(node) ? 15_100L : 15_000L) << 10;
+
+        survey(draft, Set.copyOf(worstHit.subList(0, 2)), _ -> replicaOf(1 << 20));
 
         assertThat(placements(draft).stream()
                         .flatMap(placed -> Stream.ofNullable(placed.move()))
@@ -115,6 +120,30 @@ class RebuildPlanTest {
                 .doesNotHaveDuplicates()
                 .doesNotContainAnyElementsOf(worstHit)
                 .doesNotContainAnyElementsOf(full);
+    }
+
+    @Test
+    void largePartitionsWaitForThoseWithNoVoterToSpareAndThenBeginInTurn() {
+        Draft draft = draftOf(30, 60);
+        Set<String> lost = Set.copyOf(placements(draft).get(10).replicas().subList(0, 2));
+        NodeLoad.Replica large = replicaOf(100 << 20);
+
+        survey(draft, lost, _ -> large);
+        survey(draft, lost, _ -> new NodeLoad.Replica(large.weight(), false, List.of()));
+        assertThat(placements(draft))
+                .allMatch(placed -> placed.replicas().containsAll(lost) == (placed.move() != null));
+
+        for (int round = 0; round < 40; round++) {
+            survey(draft, lost, _ -> large);
+            assertThat(placements(draft))
+                    .filteredOn(placed -> !placed.learners().isEmpty())
+                    .hasSizeLessThan(2);
+        }
+        assertThat(placements(draft)).allMatch(placed -> Collections.disjoint(placed.replicas(), lost));
+    }
+
+    private static NodeLoad.Replica replicaOf(long heapBytes) {
+        return new NodeLoad.Replica(new Weight(0, 0, heapBytes, heapBytes), true, List.of());
     }
 
     @Test
@@ -257,7 +286,7 @@ class RebuildPlanTest {
                                 2,
                                 0,
                                 full.contains(node.id()) ? 0.1 : 0.5,
-                                1 << 30,
+                                mostKeyBytes.applyAsLong(node.id()),
                                 DiskWatch.State.WELL,
                                 new TreeMap<>(),
                                 new TreeMap<>(),

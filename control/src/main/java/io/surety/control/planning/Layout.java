@@ -24,6 +24,9 @@ final class Layout {
     /** Parts may be moved to a node up to this share of its room for keys. Past it, the node slows its partitions' growth. */
     private static final double ROOMY = 0.5;
 
+    /** A node whose heap would be at most this many times as full as another's has as much room. */
+    private static final double ALIKE = 1.1;
+
     private final Draft draft;
     private final Loads loads;
     private final ToDoubleFunction<Part> weights;
@@ -114,6 +117,10 @@ final class Layout {
         return weights.applyAsDouble(part);
     }
 
+    long heapBytes(Part part) {
+        return heapBytes.applyAsLong(part);
+    }
+
     /** The weight that a node's replicas will have, for each of its cores. */
     double load(String node) {
         return carried.getOrDefault(node, 0.0) / loads.cores(node);
@@ -150,9 +157,9 @@ final class Layout {
         return copiesArriving.getOrDefault(node, 0);
     }
 
-    /** How many reasons there are to spare a node more work: its machine is full, or a part stops if it falls behind. */
+    /** How much a node should be spared more work: its machine is full, or, worse, a part stops if it falls behind. */
     int strain(String node) {
-        return (loads.machineIsFull(node) ? 1 : 0) + (indispensable.contains(node) ? 1 : 0);
+        return (loads.machineIsFull(node) ? 1 : 0) + (indispensable.contains(node) ? 2 : 0);
     }
 
     /** Empty for a node that declares none. */
@@ -190,12 +197,16 @@ final class Layout {
     /** The best node to take the place of {@code from}: in the emptiest zone, with room, free to start now, unstrained, and least loaded. */
     Optional<String> replacementFor(Part part, String from) {
         List<String> taken = domainsBeside(part, from);
-        return usable.stream()
+        List<String> others = usable.stream()
                 .filter(node -> !part.placement().replicas().contains(node))
+                .toList();
+        ToDoubleFunction<String> filled = node -> shareOf(part, node) == 0 ? 0 : fullness(node) + shareOf(part, node);
+        double roomy = Math.max(
+                ROOMY, ALIKE * others.stream().mapToDouble(filled).min().orElse(0));
+        return others.stream()
                 .min(Comparator.<String>comparingInt(node -> Collections.frequency(taken, domainOf(node)))
                         .thenComparing(loads::diskIsLow)
-                        .thenComparingDouble(node ->
-                                shareOf(part, node) == 0 ? 0 : Math.max(ROOMY, fullness(node) + shareOf(part, node)))
+                        .thenComparingDouble(node -> Math.max(roomy, filled.applyAsDouble(node)))
                         .thenComparingInt(this::arriving)
                         .thenComparingInt(this::strain)
                         .thenComparingDouble(this::load));
@@ -211,6 +222,11 @@ final class Layout {
     void place(Part part, Placement placement, String action, String cause) {
         place(part, placement);
         draft.record(action, cause);
+    }
+
+    /** Also knows of the moves that this round has started. */
+    boolean isMoving(Part part) {
+        return Objects.requireNonNull(parts.get(part.name())).placement().move() != null;
     }
 
     void startMove(Part part, String from, String to, String cause) {

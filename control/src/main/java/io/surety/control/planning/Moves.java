@@ -20,6 +20,9 @@ final class Moves {
     /** Each comes from its own source, which is paced, so a node that fills several at once is whole sooner. */
     private static final int MISSING_COPIES_AT_ONCE = 4;
 
+    /** A new copy's snapshot stalls both ends. Many large ones at once make every node late: see journal/scattered-replicas.md. */
+    private static final long BEGUN_HEAP_BYTES = 64 << 20;
+
     private Moves() {}
 
     static void advance(Layout layout) {
@@ -30,14 +33,33 @@ final class Moves {
                 step(layout, part, move);
             }
         }
-        // Lost copies get the free nodes first, and among them those of the parts that are nearest to stopping.
-        resting(layout)
-                .sorted(Comparator.comparingInt(
-                        part -> present(layout, part.placement().replicas()).size() - part.quorum()))
-                .forEach(part -> rebuild(layout, part));
+        rebuildAll(layout);
         resting(layout).forEach(part -> shrink(layout, part));
         resting(layout).forEach(part -> vacate(layout, part));
         resting(layout).forEach(part -> spreadOverZones(layout, part));
+    }
+
+    /**
+     * Lost copies get the free nodes first, and among them those of the parts that are nearest to stopping. Other large
+     * partitions wait until those can do without a slow voter, and then begin a survey apart.
+     */
+    private static void rebuildAll(Layout layout) {
+        long begunBytes = layout.parts().stream()
+                .filter(part -> part.placement().move() != null && spareCopies(layout, part) == 0)
+                .mapToLong(layout::heapBytes)
+                .sum();
+        for (Part part : resting(layout)
+                .sorted(Comparator.comparingInt(part -> spareCopies(layout, part)))
+                .toList()) {
+            if (begunBytes < BEGUN_HEAP_BYTES || spareCopies(layout, part) == 0 || part.kind() != Part.Kind.PARTITION) {
+                rebuild(layout, part);
+                begunBytes += layout.isMoving(part) ? layout.heapBytes(part) : 0;
+            }
+        }
+    }
+
+    private static int spareCopies(Layout layout, Part part) {
+        return present(layout, part.placement().replicas()).size() - part.quorum();
     }
 
     private static Stream<Part> resting(Layout layout) {

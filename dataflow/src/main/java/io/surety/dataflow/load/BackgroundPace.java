@@ -10,20 +10,14 @@ import java.util.concurrent.atomic.DoubleAdder;
  * loop.
  */
 public final class BackgroundPace {
-    /**
-     * @param mostBusy live and background work together stay under this share of the cores, and so does the whole machine,
-     *     with its kernel and neighbours
-     * @param nearCeiling the most that background work gets while results are near a ceiling
-     */
-    private record Allowance(double mostBusy, double nearCeiling) {}
+    /** Live and background work together stay under this share of the cores, and so does the whole machine, with its kernel and neighbours. */
+    private static final double MOST_BUSY = 0.6;
 
-    /** What it gets even on a full machine. More would make a node fall behind, which results may be unable to do without. */
+    /** The same until lost copies are back, since one more loss could stop results. */
+    private static final double MOST_BUSY_RESTORING = 0.75;
+
+    /** Even on a full node a lost copy must be rebuilt in the end. More would make that node fall behind. */
     private static final double LEAST_SHARE = 0.05;
-
-    private static final Allowance USUAL = new Allowance(0.6, LEAST_SHARE);
-
-    /** Until lost copies are back, one more loss or one slow node can stop results. */
-    private static final Allowance RESTORING = new Allowance(0.8, 0.15);
 
     /** Results that stay slow for this long with no background work are slow for another reason. */
     private static final long LONGEST_STOP_MS = 30_000;
@@ -47,14 +41,14 @@ public final class BackgroundPace {
     private final int cores;
     private final DoubleAdder computedMs = new DoubleAdder();
     private final AtomicLong paidUpAtUs;
-    private volatile double liveShare = USUAL.mostBusy / 2;
-    private volatile Allowance allowance = USUAL;
+    private volatile double liveShare = MOST_BUSY / 2;
+    private volatile double mostBusy = MOST_BUSY;
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
     private volatile long closeAtMs = Long.MIN_VALUE;
     private volatile double idleShare = 1;
     private volatile double ownShare;
     private boolean ceilingNear;
-    private double lastShare = USUAL.mostBusy - liveShare;
+    private double lastShare = MOST_BUSY - liveShare;
 
     public BackgroundPace(Clock clock, int cores) {
         this.clock = clock;
@@ -86,13 +80,12 @@ public final class BackgroundPace {
     }
 
     private double share() {
-        Allowance now = allowance;
-        return Math.clamp(now.mostBusy - liveShare, LEAST_SHARE, isStopped() ? now.nearCeiling : 1);
+        return isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, mostBusy - liveShare);
     }
 
     /** Takes in whether a part that this node hosts is making up for a lost replica. */
     public void setRestoring(boolean restoring) {
-        allowance = restoring ? RESTORING : USUAL;
+        mostBusy = restoring ? MOST_BUSY_RESTORING : MOST_BUSY;
     }
 
     /** Takes in that a slide closes in so long, and another each second from then. */

@@ -42,24 +42,16 @@ class BackgroundPaceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.5, false, 0.6", "0.8, false, 0.3", "0.5, true, 0.3"})
-    void restoringLostCopiesHasAShareOfEvenABusyMachine(double othersCores, boolean ceilingNear, double expectedCores) {
-        neighboursCores = othersCores;
+    @CsvSource({"0.7, false, 0.3", "0.7, true, 0.1", "1.3, false, 0.1"})
+    void restoringGetsMoreOfABusyMachineUnlessResultsWouldSuffer(double others, boolean ceilingNear, double expected) {
+        neighboursCores = others;
         pace.setCeilingNear(ceilingNear);
         pace.setRestoring(true);
         coresTaken(0.5, 4, 4);
-        assertThat(coresTaken(0.5, 4, 10)).isCloseTo(expectedCores, within(0.05));
+        assertThat(coresTaken(0.5, 4, 10)).isCloseTo(expected, within(0.02));
 
         pace.setRestoring(false);
-        assertThat(coresTaken(0.5, 4, 10)).isLessThan(expectedCores / 2);
-    }
-
-    @Test
-    void butNoMoreThanUsualOfAFullOne() {
-        neighboursCores = 0.9;
-        pace.setRestoring(true);
-        coresTaken(0.9, 4, 4);
-        assertThat(coresTaken(0.9, 4, 10)).isCloseTo(0.1, within(0.02));
+        assertThat(coresTaken(0.5, 4, 10)).isCloseTo(0.1, within(0.02));
     }
 
     @Test
