@@ -111,7 +111,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The control state and the survey in a large cluster](state-and-survey.md)
 - [Many nodes joining at once](joining.md)
 - [The national fleet on thirty machines](the-national-fleet.md)
-- [Scattered replicas, and a share for restoring them](scattered-replicas.md)
+- [Losing two of thirty nodes](scattered-replicas.md)
+- [Skew, a full day and a thousand nodes](the-last-large-runs.md)
 
 ### Interfaces
 

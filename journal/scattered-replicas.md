@@ -1,4 +1,4 @@
-# Scattered replicas, and a share for restoring them
+# Losing two of thirty nodes
 
 ## The problem
 
@@ -24,17 +24,46 @@ The last row is the price, and is past what the cluster promises. Up to twice as
 
 Combiners are the leaders of evenly spaced partitions. With two laps of leaders, those fell on the same nodes twice. Each lap now starts one node further on.
 
-## A share for restoring
+### What it costs
 
-A node that hosts a part which is making up for a lost replica may fill its machine to 80%, and gets up to 15% even near a ceiling. Each node sees that in the control state, so nothing new is sent.
-At first the 15% was given even on a full machine, which made an indispensable voter fall behind. Such nodes are now the last to get new copies.
+Raft's messages are bundled by peer, and a node now has more peers. This is the worst case: Voltline's load in 500 partitions on 12 two-core machines, with a window of 50 s.
+Each node in turn was paused for 2 s, through 48 of the 72 timed seconds. The builds alternated, and differed only in scattering. No answer was wrong.
 
-## Questions for separate machines
-
-| question | smallest cluster | disk, worked out beforehand |
+| | ring | scattered |
 | --- | --- | --- |
-| With scattered replicas, do 40 million plugs on 30 nodes outlast the loss of two neighbours, and how soon are the copies whole? | 30 nodes and 10 senders, of two cores each | 17 GB a node as measured before, and 20 on the 28 |
-| Is the busiest of 12 range owners within 1.1 times the mean, with 70% of the readings in one moving range? | 12 quiet nodes of two cores, and a sender | 2 GB a node |
-| Does a full day of 34.6 billion readings expire exactly, through a restart and an empty disk? | 3 nodes and a sender, of eight cores each, to send it in half an hour | Only counts last a day: 90 KB × 86,400 = 7.8 GB, and 4.1 GB for the hour's readings |
-| Do 1,000 nodes keep Voltline's ceilings from the first result, through two losses? | 1,000 of one core | under 1 GB |
-| What does scattering cost with 500 partitions, where it triples the peers of a node, and why are the first results late there? | the same 12 | under 1 GB |
+| cores | 5.36, 5.53, 5.67 | 6.04, 6.46, 6.23 |
+| median delay, ms | 213, 196, 198 | 212, 270, 255 |
+| worst | 643, 991, 648 | 778, 858, 982 |
+| worst as the load came on, with cold JVMs | 1,856; 2,465; 1,405 | 2,627; 3,838; 5,086 |
+
+So it costs 10 to 17% there. With 40 million plugs in 60 partitions a node took about 0.5 cores either way, though those runs did not alternate.
+
+## Rebuilding, in three tries
+
+Each is one run of the [same command](the-national-fleet.md#forty-million-plugs) on a new seed, on mostly the same machines. The lost pair were neighbours and both combiners, and shared two partitions, which is the most.
+
+### First: a guaranteed share
+
+Nodes that made up for a lost replica could fill their machine to 80%, and always got 15%. The loss cost 338 ms. Twelve different nodes took over the computing, nine of them within 24 s, which cost 373.
+**Then the rebuild began, and results were up to 129 s late**, for eight minutes. It refused nothing, and 19 of the 20 copies were back 11 minutes after the loss.
+
+One machine was slower than the rest. It was a combiner, served a subscriber, and was 90% busy. It was also one of the three voters left to a partition, and the controller gave it a new copy.
+With 15% taken for background work it fell behind, so that partition stopped. Being late then kept it late: the collector had 17% of its profile, and replaying a subscriber's view 13%.
+
+**So a guaranteed share was the wrong guess.** A full machine has none to give. I took it back there, and made full machines and indispensable voters the last choice for new work.
+A rebuilt copy also no longer waits for its vote until every other replica has loaded its windows, which the slow node took nine minutes to do.
+
+Before the loss, a two-core sender with half of its CPU stolen had fallen up to 29 s behind, and 25,452 of its readings were refused as `late`. Senders had four cores from then on.
+
+### Second: spare the indispensable
+
+A restart cost 274 ms, the loss 268, and the taking over 461. **The rebuild again made results 98 s late**, and 39,166 readings were refused. The run was stopped unchecked.
+
+The same slow voter had been given a copy again, while an idle node got none. Among heaps that are over half full, the emptiest won by any margin, and that came before the new rule. My test had used empty heaps.
+The milestones showed a second cause. Eighteen copies began in one survey, each with a snapshot of 667,000 keys. Within 12 s nearly every machine was half a core busier, and a partition with all five voters closed 600 ms late.
+
+### Third: one after another
+
+- Heaps within a tenth of each other count as equally roomy.
+- Partitions with no voter to spare are rebuilt first, and other large ones wait for them. Those then begin a survey apart. Small ones still begin together.
+- Restoring may fill a machine to 75%, where other background work stops at 60. It gets 5% of a full one, or near a ceiling, as before.

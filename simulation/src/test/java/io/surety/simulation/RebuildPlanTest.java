@@ -129,7 +129,10 @@ class RebuildPlanTest {
         NodeLoad.Replica large = replicaOf(100 << 20);
 
         survey(draft, lost, _ -> large);
-        survey(draft, lost, _ -> new NodeLoad.Replica(large.weight(), false, List.of()));
+        List<String> filling = placements(draft).stream()
+                .flatMap(placed -> placed.learners().stream())
+                .toList();
+        survey(draft, lost, node -> new NodeLoad.Replica(large.weight(), !filling.contains(node), List.of()));
         assertThat(placements(draft))
                 .allMatch(placed -> placed.replicas().containsAll(lost) == (placed.move() != null));
 
