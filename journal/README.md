@@ -159,6 +159,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Checking every answer at full scale](checking-at-full-scale.md)
 - [Sending and checking from many machines](sharded-benchmark.md)
 - [Fuzzing in two ways](fuzzing.md)
+- [Checking 0.3 from outside: upgrades, old bugs, fuzzing and a new user](checking-0.3.md)
 - [A shorter CI](a-shorter-ci.md)
 - [Reading the code against Netty, Calcite and MQTT](library-reviews.md)
 - [What the audit and the simulation could not see](audit-blind-spots.md)
