@@ -50,6 +50,24 @@ The 23,979 rows of `lasting_outliers` were checked once, against 300 results of 
 
 **The pause cost nothing until its node came back.** Three seconds later that node took back derived partitions just after a close, while its own vertices were probably still behind.
 A reader that asked for an overdue slide waited 1.3 s at the first replica before it tried another, and being late, did the same for the next slide. It now waits 70 ms.
-That cause is read from the logs and the code. **The cure has not run on real nodes**, and two simulations, with stalled workers and with a slow node beside a paused one, did not show the fault.
+That cause was read from the logs and the code. Two simulations did not show the fault, but [a third did](late-readers.md), and real nodes agree, [below](#measured-again).
 
 Rows are the next cost: publishing them and reading them again for the next task is a quarter of the samples, and a node allocates some 600 MB a second.
+
+## Measured again
+
+`de8961de` with the cure taken out ran beside `b5135614`, which has it [for every reader](late-readers.md) and also holds the scripts. Both were trained. They ran at the same time on a quiet machine, on 16 cores each, and changed cores each round.
+A run was 88 s with three pauses of 5 s, and Voltline's hour cut to a minute. The seeds were 714261 to 714263.
+Nothing was refused, and every row of three tasks equalled a brute force at four slides of each run. One or two results of `outliers_24h` were not exact in each, nor were most of `fleet_now`'s.
+
+| worst ms | allowed | pauses, without | pauses, with | cold, with | cold, with, on four cores a node |
+| --- | --- | --- | --- | --- | --- |
+| `outliers_1h` | 1,000 | 180, 180, 204 | 257, 220, 165 | **2,246, 1,273, 1,757** | **1,017**, 986, 974 |
+| `feeder_load` | 1,000 | 410, 358, 493 | 418, 398, 424 | **2,219, 2,165, 1,388** | 888, 857, 884 |
+| `lasting_outliers` | 2,000 | 426, 503, 431 | 404, 361, 421 | **3,272**, 1,861, **2,250** | 1,223, 1,127, 1,295 |
+| `feeder_losses` | 2,000 | 585, 516, 1,595 | 674, 509, 525 | **3,272, 2,617**, 1,973 | 1,118, 1,042, 1,046 |
+| `heavy_homes` | 3,000 | 1,609, 802, 1,670 | 648, 536, 565 | **3,256**, 2,380, 1,950 | 1,266, 1,250, 1,295 |
+
+Without the cure, two pauses of nine cost 1.6 s, which fits one long wait. With it, none cost over 0.7 s. Neither build broke a ceiling at a pause, so the 3.7 s did not recur, and nine pauses alone would prove little.
+
+**The cold start is not cured.** Twice the cores about halve its delay, and leave one miss of 17 ms, so it is mostly a lack of CPU for code that is not yet compiled. The remaining second was not traced.

@@ -63,3 +63,32 @@ Flat out is `surety bench flat-out --node-count 7 --node-cores 2 --survive N --w
 Disk grows 1.75 times, and memory by an eighth. The medians of CPU differ by 4% flat out and 18% live, but the ranges overlap, as do the delays'.
 **These runs do not show that CPU stays under 1.5 times.** They timed about 15 s of young JVMs, whose compilers cost the same under both settings, so a warm cluster's ratio will be higher.
 The host was also short of CPU in the first run.
+
+## On quiet cores
+
+`b5135614`, which also holds the scripts, ran three rounds on a machine of 32 cores that ran nothing else, trained, with new seeds. Every run checked the globals and 300 homes, and no answer was wrong.
+
+`bench pairs --node-count 12 --node-cores 2 --window 200 --faults 15` pauses, kills and empties five pairs that are drawn from the 66, at 400,000 readings a second:
+
+| seeds 825371 to 825373 | ms |
+| --- | --- |
+| median result delay | 33, 35, 32 |
+| **worst** | **301, 411, 272** |
+| worst after a pause | 255, 293, 272 |
+| after a kill | 301, 411, 264 |
+| while the pair came back | 67, 90, 83 |
+| worst acknowledgement | 566, 518, 389 |
+
+**The target of 500 ms is met for these pairs**, with a short window. No reading was refused, and no exact task's result was inexact or delayed. `fleet_now` was always degraded, as it is with such a window, and once delayed. The nodes took 5.8 to 6.2 cores in all.
+
+`bench flat-out --node-count 7 --node-cores 2 --survive N --computing 3 --window 300 --seconds 1200` ran both settings at the same time, on 16 cores each, which they changed each round:
+
+| seeds 714261 to 714263 | survive 1 | survive 2 |
+| --- | --- | --- |
+| million readings a CPU-second | 1.67, 1.73, 1.72 | 1.46, 1.51, 1.48 |
+| million a second | 12.1, 13.0, 12.8 | 11.6, 12.5, 11.8 |
+| disk, MB | 3,251; 3,419; 3,561 | 4,982; 5,326; 5,094 |
+| resident, MB | 5,588; 5,704; 5,670 | 6,437; 6,571; 6,574 |
+
+**Surviving two took 1.15, 1.15 and 1.16 times the CPU**, against a target of 1.5. About 40 s were timed, so the JVMs were still young.
+The difference is 84 to 96 ns a reading. Added to the 283 ns of [three warm nodes](the-speed-work-measured.md), that would be 1.3 to 1.35 times.

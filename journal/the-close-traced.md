@@ -81,6 +81,8 @@ One run with a new seed, `--window 300 --faults 10`, while the machine's load wa
 | One core each, 13 faults, timed at the subscribers' nodes | 276 ms for `outliers_1h`; 952 for `outliers_24h`, degraded | So short a window keeps `fleet_now` late, and a restarted node is full. That passed for an overload, and the task seems to have lost its spare replicas. Relief has since been changed not to do that. |
 | Eight cores between them on a full machine, 9 faults | 323 ms after a pause, 812 after a kill and 1,283 after a restart. The median was 299. | Starved leaders were taken for silent. In the worst case, while two nodes were refilling, a partition had no leader for about 0.7 s. |
 
+Later, [quiet cores met the target](surviving-two.md#on-quiet-cores), and a simulation put the second row down to [the lack of CPU itself](starved-leaders.md).
+
 ## What is left
 
 - Counts are asked of a third replica only once the first two are unreachable, which is most of those 276 ms.
