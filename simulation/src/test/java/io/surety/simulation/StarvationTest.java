@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.Redundancy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,27 @@ class StarvationTest {
     @Test
     void andDoesSoHoweverManySendsAreBeingRepeated() {
         assertRecovers(3, 700, 10_000, 200_000);
+    }
+
+    /** Stalls this short are not declared, so leaders are taken for silent most often. */
+    @Test
+    void needlessElectionsAmongStarvedNodesBreakNoCeiling() {
+        LiveCluster live = new LiveCluster(1, 12, Redundancy.usualFor(12));
+        live.start("t priority: 0");
+        live.run(20);
+        IntStream.range(0, live.cluster.size()).forEach(node -> stallAgainAndAgain(live, node));
+
+        assertThat(live.delaysMs("t", () -> live.simulation.runFor(30_000)))
+                .hasSizeGreaterThan(30)
+                .allMatch(delayMs -> delayMs < 1_000);
+        assertThat(live.checkedLabels("t")).containsOnly("exact");
+    }
+
+    private static void stallAgainAndAgain(LiveCluster live, int node) {
+        long stallMs = (long) (20 * live.simulation.random().nextExponential());
+        live.cluster.machine(node).pause(stallMs);
+        live.simulation.schedule(
+                stallMs + live.simulation.random().nextInt(20, 200), () -> stallAgainAndAgain(live, node));
     }
 
     private static void assertRecovers(int nodes, int busyUs, int starvedUs, long starvedMs) {

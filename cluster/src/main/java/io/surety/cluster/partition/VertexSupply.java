@@ -62,7 +62,7 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                     .rpc()
                     .askInTurn(
                             services.control().replicas(feed),
-                            patienceMs(vertex.streamId(), after + 1),
+                            services.control().patienceMs(vertex.streamId(), after + 1, DUE_MS),
                             PartitionCalls.SHARE,
                             request)
                     .thenApply(Answer::value);
@@ -73,13 +73,6 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                             services.feeds().reader().orInPieces(feed, share),
                             whole -> Parcel.within(keys, whole, vertex.vertex().output())));
         });
-    }
-
-    /** A reader that is late, as a new leader is, would otherwise wait out a first replica that is behind at every slide. */
-    private long patienceMs(long streamId, long slide) {
-        return services.control().isOverdue(streamId, slide, DUE_MS)
-                ? DUE_MS
-                : services.control().patienceMs(streamId, slide, DUE_MS);
     }
 
     @Override

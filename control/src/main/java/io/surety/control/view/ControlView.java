@@ -39,6 +39,9 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     /** How long the tree has to bring a state that a neighbour holds, before that neighbour is asked. */
     private static final long TREE_PATIENCE_MS = 150;
 
+    /** A slide this overdue is held, or in a backfill or an overload, where asking every replica would only add work. */
+    private static final long FAR_BEHIND_MS = 3_000;
+
     private static final long PEEK_PERIOD_MS = 1_000;
     private static final long PEEK_GAP_PER_NODE_MS = 50;
 
@@ -174,20 +177,14 @@ public final class ControlView implements FeedDirectory, Joining.Control {
 
     /**
      * How long to wait at one replica for what is due so long after a slide's close. Among hundreds of nodes one is always
-     * slow, so a second replica is asked as soon as the slide is overdue.
+     * slow, so a second replica is asked as soon as the slide is overdue. A reader that is itself late waits as long again.
      */
     public long patienceMs(long streamId, long slide, long dueAfterMs) {
         return untilCloseMs(streamId, slide)
                 .map(untilCloseMs -> untilCloseMs + dueAfterMs)
-                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .filter(untilDueMs -> untilDueMs > -FAR_BEHIND_MS && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .map(untilDueMs -> untilDueMs > 0 ? untilDueMs : dueAfterMs)
                 .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
-    }
-
-    /** False under a manual clock. */
-    public boolean isOverdue(long streamId, long slide, long dueAfterMs) {
-        return untilCloseMs(streamId, slide)
-                .filter(untilCloseMs -> untilCloseMs + dueAfterMs <= 0)
-                .isPresent();
     }
 
     /** Asks for a slide, but not while the results of the one before are being made. Called on {@code own}. */
