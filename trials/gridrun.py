@@ -2,15 +2,15 @@
 import subprocess as sp,json,time,os,sys,shutil,urllib.request as u,signal,threading
 H,seed,T,faults=sys.argv[1],int(sys.argv[2]),int(sys.argv[3]),[f.split('@') for f in sys.argv[4].split(',') if '@' in f]
 P=int(sys.argv[5]) if len(sys.argv)>5 else 17000
-C=sorted(os.sched_getaffinity(0)); pair=lambda i:f'{C[2*i]},{C[2*i+1]}'; rest=','.join(map(str,C[10:]))
+C=sorted(os.sched_getaffinity(0)); K=int(os.environ.get('CORES',2)); pair=lambda i:','.join(map(str,C[K*i:K*i+K]))
 O=f'/tmp/graph/run{seed}-{P}'; D=O+'/data'; shutil.rmtree(O,ignore_errors=True); os.makedirs(O); B=f'http://127.0.0.1:{P}'
-env=dict(os.environ,SURETY_JAVA_OPTS='-Xmx4g -XX:ActiveProcessorCount=2 '+os.environ.get('OPTS','')); N=sp.DEVNULL; S=H+'/surety'
+env=dict(os.environ,SURETY_JAVA_OPTS=f'-Xmx4g -XX:ActiveProcessorCount={K} '+os.environ.get('OPTS','')); N=sp.DEVNULL; S=H+'/surety'
 up=sp.Popen(f'{S} cluster up --nodes 5 --dir {D} --port {P}'.split(),env=env,stdout=N,stderr=N); mine=[up]
 try:
   while not os.path.exists(D+'/cluster.json'): time.sleep(.5)
   nodes=json.load(open(D+'/cluster.json'))['nodes']
   for i,x in enumerate(nodes): sp.run(['taskset','-apc',pair(i),str(x['pid'])],stdout=N)
-  os.sched_setaffinity(0,C[10:])
+  os.sched_setaffinity(0,C[5*K:])
   for m in os.environ.get('M','voltline,grid').split(','):
     y=open(m if '/' in m else f'{H}/examples/{m}.yaml').read()
     if 'HOUR' in os.environ: y=y.replace("INTERVAL '1' HOUR",f"INTERVAL '{os.environ['HOUR']}' MINUTE")
