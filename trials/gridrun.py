@@ -11,6 +11,9 @@ try:
   nodes=json.load(open(D+'/cluster.json'))['nodes']
   for i,x in enumerate(nodes): sp.run(['taskset','-apc',pair(i),str(x['pid'])],stdout=N)
   os.sched_setaffinity(0,C[5*K:])
+  for _ in range(240):
+    try: u.urlopen(B+'/v1/status'); break
+    except OSError: time.sleep(.5)
   for m in os.environ.get('M','voltline,grid').split(','):
     y=open(m if '/' in m else f'{H}/examples/{m}.yaml').read()
     if 'HOUR' in os.environ: y=y.replace("INTERVAL '1' HOUR",f"INTERVAL '{os.environ['HOUR']}' MINUTE")
