@@ -34,7 +34,7 @@ final class WaitingSenders {
     private static final int SLOW_ROUNDS = 3;
 
     /** A sender that keeps being turned away backs off for longer and longer. */
-    private static final long LONGEST_BACKOFF_MS = 10_000;
+    static final long LONGEST_BACKOFF_MS = 10_000;
 
     /** A time in which a stream's senders were turned away again and again, on the monotonic clock. */
     private record Spell(long sinceMs, long lastMs) {
@@ -92,6 +92,7 @@ final class WaitingSenders {
     private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
     private final Map<Long, Spell> spells = new HashMap<>();
     private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
+    private final Latecomers latecomers = new Latecomers();
     private boolean roundIsDue;
 
     WaitingSenders(Links links, ControlView control) {
@@ -134,6 +135,15 @@ final class WaitingSenders {
         }
     }
 
+    void noteLatecomers(StreamEntry stream, long slide, int devices) {
+        long ageMs = links.clock().nowMs() - slide * 1000;
+        if (ageMs > 0 && ageMs < longestHoldMs(stream)) {
+            long nowMs = links.platform().clock().monotonicMs();
+            latecomers.note(stream.id(), slide, devices, ageMs, stream.schema().latenessMs(), nowMs);
+            scheduleRound();
+        }
+    }
+
     private static long longestHoldMs(StreamEntry stream) {
         var outage = stream.definition().outage();
         return outage != null && stream.definition().wallClock() ? outage.latenessMs() : 0;
@@ -161,6 +171,11 @@ final class WaitingSenders {
         untoldSpells.forEach((id, spell) -> control.map().stream(id)
                 .ifPresent(stream -> tell(stream, HashRange.ALL, List.of(AwaitedSlides.ANY), spell.backoffMs())));
         untoldSpells.clear();
+        for (Latecomers.Awaited awaited :
+                latecomers.take(links.platform().clock().monotonicMs())) {
+            control.map().stream(awaited.streamId())
+                    .ifPresent(stream -> tell(stream, HashRange.ALL, List.of(awaited.slide()), awaited.extraMs()));
+        }
         roundIsDue = false;
         if (!pending.isEmpty()) {
             scheduleRound();
