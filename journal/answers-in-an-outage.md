@@ -75,6 +75,13 @@ A full day was not run. Its bound after ten minutes would be (600,000 - 360,000)
 Under `churn`, a plug that leaves looks like one that falls silent, and takes its home along. After 11 s a quarter of the homes were withheld, and the task waited as it would under `keys: all`.
 That run also refused 1,499 late readings, probably of homes that came back to life within the silence. The others refused none.
 
+## At full size
+
+`surety bench silence --profile moving --faults 4 --node-cores 2 --check-homes 3000` ran once, later, on eight cores of a busy machine: 400,000 plugs, the true hour, and 600 s of silence. Nothing was wrong or refused.
+Rows took 665 ms at the median, and 2,867 at worst. Coverage was 0.900, the proven error 0.101 of 0.12, and results were exact 4 s after the drain.
+
+**Five of 665 results missed the ceiling**, and none of them at the three pauses or the kill. Four fell in two [stalls of the one disk](unforced-writes.md#two-causes), which may also explain the stalls of the earlier runs. The fifth took 1,749 ms in the drain, with no such stall.
+
 ## What it costs
 
 In the first run, `EarlyRows` had a quarter of a node's samples, and nearly half of that went to making the view's blocks: a held second is packed, so it is decoded, sealed, filtered and sealed again.

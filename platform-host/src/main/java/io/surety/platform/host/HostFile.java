@@ -16,6 +16,9 @@ final class HostFile implements DiskFile {
     /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
     private static final int MAX_CALL_BYTES = 256 << 10;
 
+    /** The kernel would gather gigabytes and write them at once, and every log on the disk would wait. See journal/unforced-writes.md. */
+    static final int MAX_UNFORCED_BYTES = 8 << 20;
+
     private final Path path;
     private final FileChannel channel;
     private final Executor forceThreads;
@@ -23,6 +26,7 @@ final class HostFile implements DiskFile {
     private @Nullable CompletableFuture<Void> nextForce;
     private boolean forcing;
     private boolean closed;
+    private long unforcedBytes;
 
     // Used only by the one force that is running.
     private boolean nameForced;
@@ -57,6 +61,17 @@ final class HostFile implements DiskFile {
     @Override
     public void write(long position, byte[] from, int offset, int length) {
         Io.run("write", path, () -> write(channel, position, from, offset, length));
+        if (isNeglected(length)) {
+            // A failure sticks, so the owner's next force reports it.
+            var _ = force();
+        }
+    }
+
+    /** It goes by the earlier writes, since the owner may be about to force this one. */
+    private synchronized boolean isNeglected(int writtenBytes) {
+        boolean neglected = unforcedBytes >= MAX_UNFORCED_BYTES;
+        unforcedBytes += writtenBytes;
+        return neglected;
     }
 
     static void write(FileChannel channel, long position, byte[] from, int offset, int length) throws IOException {
@@ -88,6 +103,7 @@ final class HostFile implements DiskFile {
     private CompletableFuture<Void> forceOn(Executor thread) {
         CompletableFuture<Void> force;
         synchronized (this) {
+            unforcedBytes = 0;
             if (nextForce == null) {
                 nextForce = new CompletableFuture<>();
             }

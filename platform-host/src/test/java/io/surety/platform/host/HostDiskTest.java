@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -105,6 +107,30 @@ class HostDiskTest {
             assertThat(read).isEqualTo(data);
             again.truncate(10);
             assertThatThrownBy(() -> again.read(5, read, 0, 6)).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void writesThatNobodyForcesDoNotPileUp(@TempDir Path directory) throws IOException {
+        Path path = directory.resolve("index");
+        Queue<Runnable> background = new ArrayDeque<>();
+        byte[] piece = new byte[HostFile.MAX_UNFORCED_BYTES];
+        AtomicInteger forces = new AtomicInteger();
+        // The kernel reports a lost write only once.
+        Runnable failure = () -> {
+            if (forces.getAndIncrement() == 0) {
+                throw new UncheckedIOException(new IOException("Input/output error"));
+            }
+        };
+        try (DiskFile file = new HostFile(path, FileChannel.open(path, CREATE, WRITE), background::add, failure)) {
+            file.write(0, piece, 0, piece.length);
+            assertThat(background).isEmpty();
+            file.write(piece.length, piece, 0, 1);
+            background.remove().run();
+            file.write(piece.length, piece, 0, 1);
+            assertThat(background).isEmpty();
+
+            assertThatThrownBy(file.forceHere()::join).hasRootCauseMessage("Input/output error");
         }
     }
 

@@ -8,7 +8,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of a few periods. It is never forced: whoever reads a part knows its checksum, and can do without it. */
+/** The runs of a few periods. It need not be durable: whoever reads a part knows its checksum, and can do without it. */
 final class IndexFile {
     private final Disk disk;
     private final String path;
