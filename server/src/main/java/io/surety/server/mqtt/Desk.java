@@ -44,6 +44,7 @@ final class Desk {
     final MqttPort port;
     final EventLoop loop;
     final Turns turns;
+    final Handshakes handshakes = new Handshakes(this::after, System::nanoTime);
     final DeviceChannel.Buffers buffers = new DeviceChannel.Buffers();
     final ByteBuffer answers = ByteBuffer.allocateDirect(1024);
     final byte[] bytes = new byte[4 * MqttPort.MAX_READ_BYTES];

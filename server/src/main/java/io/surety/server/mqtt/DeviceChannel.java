@@ -1,5 +1,6 @@
 package io.surety.server.mqtt;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -50,9 +51,27 @@ public final class DeviceChannel extends NioSocketChannel {
     private @Nullable Packets packets;
     private @Nullable SSLEngine tls;
     private boolean direct;
+    private boolean greeting;
 
     private DeviceChannel(Channel parent, SocketChannel socket) {
         super(parent, socket);
+    }
+
+    void shakeHandsInTurn(Handshakes handshakes) {
+        config().setAutoRead(false);
+        handshakes.add(() -> {
+            if (isOpen()) {
+                config().setAutoRead(true);
+                greeting = true;
+                readNow();
+                greeting = false;
+            }
+        });
+    }
+
+    @Override
+    protected int doReadBytes(ByteBuf into) throws Exception {
+        return greeting ? Handshakes.readHello(javaChannel(), into) : super.doReadBytes(into);
     }
 
     void readInto(Packets reader) {

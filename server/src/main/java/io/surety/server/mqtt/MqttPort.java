@@ -66,5 +66,8 @@ public final class MqttPort {
                 new MqttDecoder(Packets.MAX_FIXED_HEADER_BYTES + Packets.MAX_READ_BYTES, Device.MAX_ID_CHARS),
                 MqttEncoder.INSTANCE,
                 packets.connection);
+        if (access.secured() && channel instanceof DeviceChannel socket) {
+            socket.shakeHandsInTurn(packets.desk.handshakes);
+        }
     }
 }
