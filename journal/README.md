@@ -94,6 +94,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Keeping the heap near what is live](heap-size.md)
 - [Starting from an AOT cache](aot-cache.md)
 - [Ten million plugs on three two-core nodes](ten-million-plugs.md)
+- [What stalls the logs while a node comes back](unforced-writes.md)
 - [What an open reading and a key are charged](price-of-a-reading.md)
 
 ### Large clusters
@@ -125,6 +126,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Counting every result once, for longer than it is kept](the-record.md)
 - [The dashboard, metrics and log are views of the status](watching-from-the-status.md)
 - [Devices in ticks and rounds](mqtt-rounds.md)
+- [The last devices to come back](latecomers.md)
 - [Text on a tick, and through a pipe](text-on-a-tick.md)
 
 ## Measurements

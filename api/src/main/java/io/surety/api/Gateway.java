@@ -116,6 +116,9 @@ public interface Gateway {
     /** Notes that a sender was turned away with readings that nobody has read. Under {@code outage} no slide closes for a while. */
     CompletableFuture<Void> senderTurnedAway(String stream);
 
+    /** Notes that so many new connections began with an old slide. Under {@code outage} it waits for the rest of a crowd. */
+    CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices);
+
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 
     /** The budget to which requests and replies are charged. */

@@ -190,6 +190,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices) {
+        return serve(requests -> requests.devicesCameBack(streamId, slide, devices));
+    }
+
+    @Override
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         return serve(requests -> requests.senderTurnedAway(stream));
     }

@@ -19,6 +19,11 @@ public interface PartitionContext {
         return Long.MIN_VALUE;
     }
 
+    /** Whether a crowd of devices is coming back with a slide. Under {@code outage} it then stays open while it may lack some. */
+    default boolean expectsLatecomers(long slide) {
+        return false;
+    }
+
     /** Whether some readings of a slide are known to be held up on their way. Under {@code outage} it then stays open. */
     default boolean isHeldUp(long slide) {
         return false;

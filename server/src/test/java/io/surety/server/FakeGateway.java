@@ -76,6 +76,7 @@ final class FakeGateway implements Gateway {
 
     final Set<Long> awaitedSlides = ConcurrentHashMap.newKeySet();
     final Set<String> awaitedStreams = ConcurrentHashMap.newKeySet();
+    final Map<Long, Integer> latecomersBySlide = new ConcurrentHashMap<>();
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
@@ -241,6 +242,12 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Void> senderWaits(long streamId, int partition, List<Long> slides) {
         awaitedSlides.addAll(slides);
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices) {
+        latecomersBySlide.merge(slide, devices, Integer::sum);
         return completedFuture(null);
     }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +73,19 @@ class MqttFleetTest {
             assertThat(ack.reasonCode() & 0xFF).isEqualTo(List.of(0, 0x83, 0x99).get(id % 3));
         }
         assertThat(gateway.saved).hasSize(30);
+    }
+
+    @Test
+    void theNodeHearsOfEachConnectionThatBeginsWithAnOldSecond() throws IOException {
+        gateway.horizonMs = 100_000 + FakeGateway.SCHEMA.aheadMs();
+        for (int first : new int[] {95, 95, 96, 99}) {
+            MqttClient client = connect();
+            for (int second = first; second < 100; second++) {
+                client.publish(1, CSV, "ts,home,load\n%d,%d,0".formatted(second, clients.size()));
+                assertThat(client.readAck().reasonCode()).isZero();
+            }
+        }
+        assertThat(gateway.latecomersBySlide).isEqualTo(Map.of(96L, 2, 97L, 1));
     }
 
     @Test

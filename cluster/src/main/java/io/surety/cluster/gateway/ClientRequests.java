@@ -193,6 +193,11 @@ public final class ClientRequests {
         return CompletableFuture.completedFuture(null);
     }
 
+    public CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices) {
+        control.map().stream(streamId).ifPresent(stream -> waiting.noteLatecomers(stream, slide, devices));
+        return CompletableFuture.completedFuture(null);
+    }
+
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         control.map().stream(stream).ifPresent(waiting::noteUnread);
         return CompletableFuture.completedFuture(null);

@@ -1,6 +1,7 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.partition.AwaitedSlides;
+import io.surety.cluster.partition.AwaitedSlides.Notice;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.ControlView;
@@ -21,6 +22,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,7 @@ final class WaitingSenders {
     private static final int SLOW_ROUNDS = 3;
 
     /** A sender that keeps being turned away backs off for longer and longer. */
-    private static final long LONGEST_BACKOFF_MS = 10_000;
+    static final long LONGEST_BACKOFF_MS = 10_000;
 
     /** A time in which a stream's senders were turned away again and again, on the monotonic clock. */
     private record Spell(long sinceMs, long lastMs) {
@@ -92,6 +94,7 @@ final class WaitingSenders {
     private final Map<Target, SortedSet<Long>> untold = new LinkedHashMap<>();
     private final Map<Long, Spell> spells = new HashMap<>();
     private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
+    private final Latecomers latecomers = new Latecomers();
     private boolean roundIsDue;
 
     WaitingSenders(Links links, ControlView control) {
@@ -134,6 +137,15 @@ final class WaitingSenders {
         }
     }
 
+    void noteLatecomers(StreamEntry stream, long slide, int devices) {
+        long ageMs = links.clock().nowMs() - slide * 1000;
+        if (ageMs >= stream.schema().latenessMs() / 2 && ageMs < longestHoldMs(stream)) {
+            long nowMs = links.platform().clock().monotonicMs();
+            latecomers.note(stream.id(), slide, devices, ageMs, nowMs);
+            scheduleRound();
+        }
+    }
+
     private static long longestHoldMs(StreamEntry stream) {
         var outage = stream.definition().outage();
         return outage != null && stream.definition().wallClock() ? outage.latenessMs() : 0;
@@ -161,6 +173,13 @@ final class WaitingSenders {
         untoldSpells.forEach((id, spell) -> control.map().stream(id)
                 .ifPresent(stream -> tell(stream, HashRange.ALL, List.of(AwaitedSlides.ANY), spell.backoffMs())));
         untoldSpells.clear();
+        for (var expected : latecomers.take(links.platform().clock().monotonicMs())) {
+            control.map().stream(expected.streamId())
+                    .ifPresent(stream -> tell(
+                            stream,
+                            HashRange.ALL,
+                            blocks -> new Notice(blocks, expected.slides(), expected.extraMs(), false)));
+        }
         roundIsDue = false;
         if (!pending.isEmpty()) {
             scheduleRound();
@@ -174,9 +193,13 @@ final class WaitingSenders {
     }
 
     private void tell(StreamEntry stream, HashRange keys, List<Long> slides, long extraMs) {
+        tell(stream, keys, blocks -> new Notice(blocks, slides, extraMs, true));
+    }
+
+    private void tell(StreamEntry stream, HashRange keys, Function<FeedId, Notice> noticeFor) {
         for (PartitionEntry partition : stream.partitions()) {
             if (partition.keys().overlaps(keys)) {
-                var notice = new AwaitedSlides.Notice(FeedId.blocks(stream.id(), partition.number()), slides, extraMs);
+                Notice notice = noticeFor.apply(FeedId.blocks(stream.id(), partition.number()));
                 for (String node : partition.placement().replicas()) {
                     var _ = links.rpc().call(node, AwaitedSlides.NOTICE, notice);
                 }

@@ -11,8 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The slides with readings that are known to be held up on their way to a partition. Any loop may call, since its own may be the hold-up. */
 public final class AwaitedSlides {
-    /** The feed of blocks names the partition. The notice lasts {@code extraMs} longer than usual. */
-    public record Notice(FeedId blocks, List<Long> slides, long extraMs) {}
+    /**
+     * The feed of blocks names the partition. The notice lasts {@code extraMs} longer than usual.
+     *
+     * @param certain false if readings are only expected, since other devices have just come back with theirs
+     */
+    public record Notice(FeedId blocks, List<Long> slides, long extraMs, boolean certain) {}
 
     public static final Method<Notice, Boolean> NOTICE = new Method<>(
             "partition.awaited",
@@ -20,9 +24,9 @@ public final class AwaitedSlides {
             new Codec<>(
                     (out, notice) -> {
                         Codec.LONG.list().write(notice.blocks.write(out), notice.slides);
-                        out.putVarint(notice.extraMs);
+                        out.putVarint(notice.extraMs).putBoolean(notice.certain);
                     },
-                    in -> new Notice(FeedId.read(in), Codec.LONG.list().read(in), in.getVarint())),
+                    in -> new Notice(FeedId.read(in), Codec.LONG.list().read(in), in.getVarint(), in.getBoolean())),
             Codec.BOOLEAN);
 
     /** Twice the time after which a sender that was pushed back tries again. */
@@ -33,6 +37,7 @@ public final class AwaitedSlides {
 
     private final Clock clock;
     private final Map<Long, Long> untilMs = new ConcurrentHashMap<>();
+    private final Map<Long, Long> expectedUntilMs = new ConcurrentHashMap<>();
     private volatile long fullUntilMs = Long.MIN_VALUE;
 
     AwaitedSlides(Clock clock) {
@@ -41,8 +46,9 @@ public final class AwaitedSlides {
 
     public void add(Notice notice) {
         long nowMs = clock.monotonicMs();
-        untilMs.values().removeIf(endMs -> endMs <= nowMs);
-        notice.slides.forEach(slide -> untilMs.merge(slide, nowMs + NOTICE_LASTS_MS + notice.extraMs, Math::max));
+        Map<Long, Long> endsMs = notice.certain ? untilMs : expectedUntilMs;
+        endsMs.values().removeIf(endMs -> endMs <= nowMs);
+        notice.slides.forEach(slide -> endsMs.merge(slide, nowMs + NOTICE_LASTS_MS + notice.extraMs, Math::max));
     }
 
     /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */
@@ -52,6 +58,10 @@ public final class AwaitedSlides {
 
     boolean contains(long slide) {
         return isNamed(slide) || (isNamed(ANY) && clock.monotonicMs() >= fullUntilMs);
+    }
+
+    boolean expects(long slide) {
+        return expectedUntilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
     }
 
     private boolean isNamed(long slide) {

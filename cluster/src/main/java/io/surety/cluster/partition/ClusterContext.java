@@ -128,6 +128,11 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public boolean expectsLatecomers(long slide) {
+        return awaited.expects(slide);
+    }
+
+    @Override
     public boolean isHeldUp(long slide) {
         return awaited.contains(slide);
     }

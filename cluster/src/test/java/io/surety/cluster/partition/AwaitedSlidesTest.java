@@ -14,7 +14,7 @@ class AwaitedSlidesTest {
 
     @Test
     void aFullPartitionWaitsOnlyForSlidesThatAreNamed() {
-        awaited.add(new AwaitedSlides.Notice(FeedId.blocks(1, 0), List.of(AwaitedSlides.ANY, 8L), 10_000));
+        awaited.add(new AwaitedSlides.Notice(FeedId.blocks(1, 0), List.of(AwaitedSlides.ANY, 8L), 10_000, true));
         assertThat(awaited.contains(7)).isTrue();
 
         awaited.noteFull();

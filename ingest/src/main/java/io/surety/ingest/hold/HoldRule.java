@@ -45,6 +45,13 @@ public final class HoldRule {
                 || isSilent(own, second, below);
     }
 
+    /** Whether more keys owe a second than owed an ordinary one, or the keys keep no rhythm that would tell. */
+    public static boolean mayLackLatecomers(Roll own, long usuallyOwing) {
+        return own.fleet().keepsRhythm()
+                ? (double) (own.keys().owing() - usuallyOwing) > 3 * Math.sqrt((double) usuallyOwing)
+                : own.fleet().keys() > 0;
+    }
+
     /** Whether a second has about all that is usual, and so need not wait for the backlog of others. */
     public static boolean looksWhole(Roll own, double below) {
         return own.readings() >= below * own.before().mean();

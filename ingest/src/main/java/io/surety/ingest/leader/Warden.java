@@ -39,6 +39,9 @@ final class Warden {
     private long shortSlide = Long.MIN_VALUE;
 
     private long shortUntilMs;
+    /** The keys that owed the last second to close with no latecomers expected. */
+    private long usuallyOwing;
+
     private long wakeAtMs = Long.MAX_VALUE;
     private boolean busy;
     private boolean stopped;
@@ -125,6 +128,9 @@ final class Warden {
         }
         wakeAtMs = outcome.isShort() ? Long.MAX_VALUE : closesAtMs(slide, outcome, outage.below());
         if (wakeAtMs <= appliedMs) {
+            usuallyOwing = context.expectsLatecomers(slide)
+                    ? usuallyOwing
+                    : outcome.own().keys().owing();
             commit(new Command.Close(lastReadyAfter(slide, outage.below(), nowMs)));
         } else if (wakeAtMs <= nowMs) {
             commit(new Command.Sync());
@@ -162,7 +168,7 @@ final class Warden {
         if (machine.allowances().isRefusing(slide)) {
             return Long.MIN_VALUE;
         }
-        if (context.isHeldUp(slide)) {
+        if (isOnItsWay(slide, outcome.own())) {
             return Long.MAX_VALUE;
         }
         long fromMs = lastGainMs(slide, outcome.own(), outcome.all(), below);
@@ -177,6 +183,11 @@ final class Warden {
             fromMs = Math.max(fromMs, ledSinceMs);
         }
         return fromMs + latenessMs;
+    }
+
+    private boolean isOnItsWay(long slide, Roll own) {
+        return context.isHeldUp(slide)
+                || (context.expectsLatecomers(slide) && HoldRule.mayLackLatecomers(own, usuallyOwing));
     }
 
     private long lastGainMs(long slide, Roll own, Roll all, double below) {
@@ -199,7 +210,7 @@ final class Warden {
             long next = last + 1;
             Debts debts = rolls.debts(next, next, rhythms, nowMs);
             Roll own = rolls.of(debts);
-            if (context.isHeldUp(next)
+            if (isOnItsWay(next, own)
                     || !inquiry.isPlainlyWhole(debts, own, below)
                     || lastGainMs(next, own, own, below) + machine.timetable().latenessMs(next) > machine.clockMs()) {
                 break;

@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.surety.api.StreamsView;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SentBackException;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
@@ -15,7 +16,9 @@ import io.surety.server.text.MessageReader;
 import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,6 +34,9 @@ final class Round implements Sender {
     /** A round that has grown past this is not used again. */
     private static final int MAX_KEPT_ROWS = 1 << 15;
 
+    /** Connecting may take any device this long. */
+    private static final long LEAST_BEHIND_MS = 1_000;
+
     private final Desk desk;
     private final Publisher publisher;
     private final StreamsView.Stream stream;
@@ -38,6 +44,10 @@ final class Round implements Sender {
     private final Consumer<Round> whenOver;
     private final MemoryBudget.Lease lease;
     private final ReadingBatch readings;
+
+    /** By slide, how many connections have begun with it although it is old. */
+    private final Map<Long, Integer> latecomers = new HashMap<>();
+
     private Arrival arrival;
     private long clockMs;
     private int messages;
@@ -99,9 +109,15 @@ final class Round implements Sender {
         payloads[message] = payload;
         payloadBytes += payload.length;
         Arrays.fill(messageOfRow, firstRow, readings.size(), message);
-        inbox.turn.note(
-                stream.definition(), clockMs, readings.longs(readings.schema().timeColumn())[readings.size() - 1]);
+        note(inbox.turn, readings.longs(readings.schema().timeColumn())[readings.size() - 1]);
         return true;
+    }
+
+    private void note(Turns.Turn turn, long timeMs) {
+        if (!turn.hasSentReadings() && StreamSchema.slideOf(timeMs) * 1000 + LEAST_BEHIND_MS <= clockMs) {
+            latecomers.merge(StreamSchema.slideOf(timeMs), 1, Integer::sum);
+        }
+        turn.note(stream.definition(), clockMs, timeMs);
     }
 
     private void makeRoom() {
@@ -120,6 +136,10 @@ final class Round implements Sender {
     }
 
     void leave(Topics readBy) {
+        latecomers.forEach((slide, devices) -> {
+            var _ = publisher.gateway.devicesCameBack(stream.id(), slide, devices);
+        });
+        latecomers.clear();
         unsettled = messages;
         if (messages == 0) {
             end();

@@ -60,6 +60,10 @@ final class Turns {
             lagMs = timeMs < clockMs ? Math.clamp(clockMs - timeMs, 0, Integer.MAX_VALUE) : 0;
         }
 
+        boolean hasSentReadings() {
+            return stream != null;
+        }
+
         boolean waits() {
             return line != null;
         }

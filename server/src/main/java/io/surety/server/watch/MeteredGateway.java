@@ -206,6 +206,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices) {
+        return node.devicesCameBack(streamId, slide, devices);
+    }
+
+    @Override
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         return node.senderTurnedAway(stream);
     }
