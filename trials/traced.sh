@@ -1,0 +1,3 @@
+# traced.sh DIST TRACE_CLASSES ARGUMENTS...
+aot=$(ls $1/*.aot 2>/dev/null) && export SURETY_AOT_CACHE=$aot
+exec $JAVA_HOME/bin/java --enable-native-access=ALL-UNNAMED -cp $2:$1/surety.jar Traced bench faults --faults ${FAULTS:-7} --node-count ${NODES:-5} --window 20 --check-homes 300 "${@:3}"
