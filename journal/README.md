@@ -175,6 +175,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Retesting the cures, and random graphs on real nodes](retesting-the-cures.md)
 - [A test of MQTT's rounds, silent homes and tombstones](rounds-holds-and-tombstones-tested.md)
 - [A shorter manual](a-shorter-manual.md)
+- [A flaky test, and looking for others](a-flaky-test.md)
+- [The folders of `ingest` and `control`](folders-of-ingest-and-control.md)
 
 ## Bugs and their causes
 
@@ -207,6 +209,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A silence that began just before a split's handover was not held](silence-at-a-split.md)
 - [A hold at a split's handover stopped a task that may withhold rows](split-in-a-hold.md)
 - [Readings that are turned away unread](unread-readings.md)
+- [Splits that meet a hold under `keys: silent`](two-splits-in-a-hold.md)
 
 ### Queries and labels
 
@@ -224,6 +227,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A plan was stored against another stream of the same name](stale-plan.md)
 - [Tasks that share a window, and results that are made late](tasks-that-share-a-window.md)
 - [An owner answered for a window that it had not counted](window-that-starts-too-late.md)
+- [A window over a task waited for labels that had expired](labels-that-had-expired.md)
 
 ### Subscribers
 
