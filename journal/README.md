@@ -174,6 +174,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A second reading of the tests that the work on speed changed](tests-that-the-speed-work-changed.md)
 - [Retesting the cures, and random graphs on real nodes](retesting-the-cures.md)
 - [A test of MQTT's rounds, silent homes and tombstones](rounds-holds-and-tombstones-tested.md)
+- [The promises, checked by someone who wrote none of the code](the-promises-checked.md)
 - [A shorter manual](a-shorter-manual.md)
 - [A flaky test, and looking for others](a-flaky-test.md)
 - [The folders of `ingest` and `control`](folders-of-ingest-and-control.md)
