@@ -36,6 +36,7 @@ Its version still jumps by the clock, so that nodes which ran on hear of it and 
 - **It must not take itself for listed once it has asked.** The model found that next, in 48 steps: power fails, the cluster goes back, and the directory passes.
 - **The model passed with a safeguard taken out**, because of a slip in the model that blocked the node. Only the check that each weakened variant fails showed it.
 - **A survivor may have heard of more than its log holds**, from nodes that ran on. After a removal the other control node then refused it. A removal declares what is given up, so it is no conflict.
+- **A copy with a token, from just before its first join, was empty to itself and old to the others.** So it never gave way, and after a stop of all nodes they waited for good. One of 10,000 fresh seeds (8402132) took such a copy. It now tells them that it is empty, like a copy from a moment earlier.
 
 ## Bounds
 

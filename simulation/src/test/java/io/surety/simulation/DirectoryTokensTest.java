@@ -40,6 +40,23 @@ class DirectoryTokensTest extends Restoring {
         assertGoesOnAfter(1);
     }
 
+    /** The copy has its first token, but has not joined yet. */
+    @Test
+    void aCopyFromTheStartOfARefillHoldsNobodyUp() {
+        start(1, 3);
+        restartOn(emptyDisks(), 0);
+        while (!cluster.machine(0).disk().paths().contains("lineage")) {
+            cluster.simulation().runFor(1);
+        }
+        List<SimulatedDisk.Copy> early = List.of(cluster.machine(0).disk().copy());
+        cluster.awaitServing();
+        restore(0, emptyDisks().getFirst());
+        send(0, 5, 1);
+
+        restartAllWith(early, 0);
+        assertGoesOnAfter(5);
+    }
+
     @Test
     void twoOldCopiesDoNotElectAStaleThird() {
         start(1, 3);

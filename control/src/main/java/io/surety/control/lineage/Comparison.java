@@ -86,7 +86,8 @@ final class Comparison {
     private Word wordFor(String asker) {
         Lineage own = directory.lineage();
         return new Word(
-                own,
+                // One that has never joined passes as an empty one, and so would never give way.
+                own != null && own.hasJoined() ? own : null,
                 control.joined() ? control.state().map().tokenOf(asker) : tokenIn(own, asker),
                 own == null || formation.identity().hasMember(asker),
                 links.consensus().sawLeave(Part.CONTROL, asker));
