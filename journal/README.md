@@ -112,7 +112,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Many nodes joining at once](joining.md)
 - [The national fleet on thirty machines](the-national-fleet.md)
 - [Losing two of thirty nodes](scattered-replicas.md)
-- [Skew, a full day and a thousand nodes](the-last-large-runs.md)
+- [Skew, a full day and five hundred nodes](the-last-large-runs.md)
 
 ### Interfaces
 

@@ -67,3 +67,22 @@ The milestones showed a second cause. Eighteen copies began in one survey, each 
 - Heaps within a tenth of each other count as equally roomy.
 - Partitions with no voter to spare are rebuilt first, and other large ones wait for them. Those then begin a survey apart. Small ones still begin together.
 - Restoring may fill a machine to 75%, where other background work stops at 60. It gets 5% of a full one, or near a ceiling, as before.
+
+| at `42e2a3d2` | median, p99, worst ms |
+| --- | --- |
+| the load rises for a minute, on cold nodes | worst 15,260, where the first two tries had 11,682 and 1,941 |
+| healthy for 14 minutes | 202, 413, 535 |
+| the loss and the taking over | worst 521 |
+| the first two rebuilds begin; the other 18 do | worst 732; 725 |
+| all 11 minutes | 228, 523, 732 |
+
+Nothing was refused, and every timed result of the exact tasks was exact and within its ceiling. Of 64 billion readings, every global median and the rows of 30,004 homes were right.
+The three changes went in together, so their shares are not known. The slow machine was also less busy than in the first two tries, at about 65% while it was indispensable.
+
+**The targets of 150 ms at p99 and 500 at worst are missed.** Healthy results are [a chain of steps](the-national-fleet.md#the-second-run), each at the slowest of many machines. A node's profile is flat too: the log has 14%,
+judging and blocks 12%, socket calls 11% and keyed operators 9%. Both peaks came as copies began, and so probably from their snapshots.
+
+**So is that of whole copies in 10 minutes.** Every partition had four voters 5 min 50 s after the loss. But a copy takes three to five minutes, and only 9 of the 20 were back when the load ended, five minutes later. All the rest were under way.
+The first try was quicker, and I chose the results over it.
+
+What is not cured: a needed voter that is overloaded for any other reason still stops its partition, and the leaders then resign in turn because they hear no majority. Nothing moves a combiner or a subscriber off such a node.

@@ -1,4 +1,4 @@
-# Skew, a full day and a thousand nodes
+# Skew, a full day and five hundred nodes
 
 ## The questions
 
@@ -47,6 +47,25 @@ On 12 separate machines the target of 3 cores and 250 ms is [still missed](scatt
 The rest is some 3,000 operators' turns and calls, with no method over 3%. Bundling them by peer is no small change, and was not tried.
 
 Leaders were elected within a second or two of the manifest, and the nodes served after 4 to 5 s. Half of a node's CPU in its first 35 s was the compiler's. So the first results are late for cold code, and no one step is worth mending.
+
+## Five hundred nodes
+
+**A thousand were not run**, since no more than 500 machines were to be had. Each node had one core, and six of them shared larger machines with the senders and the checks.
+`bench-shard --shards 4 --partitions 500 --window 60 --day 60 --rise 10 --fill 50 --seconds 190 --connections 3`, at `42e2a3d2`, with milestones logged. Every row was right, and nothing was refused.
+
+| | result delay | |
+| --- | --- | --- |
+| the first result after the manifest | **22.7 s** | Results were within their ceiling from the 27th on. |
+| the load comes on | worst 963 ms | |
+| a partition's leader and its next in line, both combiners, stop for good | worst 564 ms in the next 10 s | Their copies were whole after 2 min 11 s. |
+| 90 s later, the controller and another control node do too | worst 534 ms | |
+| all 190 timed seconds: median, p99, worst | 263, 576, 648 ms | The exact tasks kept their ceilings. `fleet_now` was late throughout, as it is with so short a window. |
+
+**The target of 400 ms is missed**, and the losses are not why. The median partition closed after 9 ms, but the slowest of 500 after 86. Counts were collected at 119, the globals decided at 177, the rows made at 210, and the header decided at 320.
+So over half of the time passes at a controller with one core, of whose profile the compiler still had a quarter. Two or three partitions changed leader every second throughout.
+
+In the 20 s after the manifest, there were 965 elections, the controller changed more than once, and nodes found themselves cut off 50 times. Every link is new then, and this network can take seconds over a first packet.
+Scattering gives a node 20 partners in place of eight, and may have made that worse. An earlier version, with three replicas, took 8 s on 1,000 nodes.
 
 ## The dry run's heap
 

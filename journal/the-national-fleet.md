@@ -13,7 +13,7 @@ Three two-core nodes now hold [ten million plugs](ten-million-plugs.md) on one m
 
 ## The answers
 
-Each is a single run, but for the flat-out pair, which ran twice. No checked answer was wrong.
+Each is a single run, but for the flat-out pair, which ran twice. No checked answer was wrong. Later entries take up [the two losses](scattered-replicas.md), and [what was not run](the-last-large-runs.md).
 
 | | target | measured | |
 | --- | --- | --- | --- |
