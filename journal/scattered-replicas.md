@@ -68,7 +68,7 @@ The milestones showed a second cause. Eighteen copies began in one survey, each 
 - Partitions with no voter to spare are rebuilt first, and other large ones wait for them. Those then begin a survey apart. Small ones still begin together.
 - Restoring may fill a machine to 75%, where other background work stops at 60. It gets 5% of a full one, or near a ceiling, as before.
 
-| at `42e2a3d2` | median, p99, worst ms |
+| just before `42e2a3d2` | median, p99, worst ms |
 | --- | --- |
 | the load rises for a minute, on cold nodes | worst 15,260, where the first two tries had 11,682 and 1,941 |
 | healthy for 14 minutes | 202, 413, 535 |

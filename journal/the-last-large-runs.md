@@ -51,7 +51,7 @@ Leaders were elected within a second or two of the manifest, and the nodes serve
 ## Five hundred nodes
 
 **A thousand were not run**, since no more than 500 machines were to be had. Each node had one core, and six of them shared larger machines with the senders and the checks.
-`bench-shard --shards 4 --partitions 500 --window 60 --day 60 --rise 10 --fill 50 --seconds 190 --connections 3`, at `42e2a3d2`, with milestones logged. Every row was right, and nothing was refused.
+`bench-shard --shards 4 --partitions 500 --window 60 --day 60 --rise 10 --fill 50 --seconds 190 --connections 3`, just before `42e2a3d2`, with milestones logged. Every row was right, and nothing was refused.
 
 | | result delay | |
 | --- | --- | --- |
