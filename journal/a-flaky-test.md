@@ -30,3 +30,8 @@ Most were stopped about every 0.6 s, for up to 100, 350 or 500 ms.
 Reading found two more, which only a stall of over a second would fail: `MqttFleetTest`'s keep-alive, and the start of `outage.test.js`. Both were given room, with their assertions kept.
 
 The system tests and the audits were not run this way. They start real clusters and check real delays, so a starved machine [can still fail them](an-audit-short-of-cores.md).
+
+## A failure that came from outside
+
+A later run failed `no_node_halts`: a node in a 70 s pause had exited with 129, which is SIGHUP. It died in the very second in which the shell that had put `.ci/run` in the background ended.
+The kernel sends SIGHUP and SIGCONT to a process group that is orphaned while a member is stopped, and a small trial showed that happening. Why `nohup` protected every process but this one was not found. Run CI in the foreground, or under `setsid`.
