@@ -136,6 +136,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 ## Measurements
 
+- [The final figures](the-final-figures.md)
 - [The work on speed, measured](the-speed-work-measured.md)
 - [The first slices together](the-first-slices-together.md)
 - [The baseline](baseline.md)

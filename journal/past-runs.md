@@ -314,3 +314,12 @@ doubles, up to 256 surveys, and so does the cost that must fit before step 1 is 
 
 Step 2 also ends without that wait, from the next slide, once a keyed task of lower priority is on time and not on its fallback. Each such
 return doubles the four late surveys that step 2 needs, up to 64, until the overload ends.
+
+## Later rows that left the manual
+
+The rows that [the final figures](the-final-figures.md) replaced are in [their own entry](the-speed-work-measured.md), but for these two, which were older. The second was not measured again.
+
+| | worst result delay | target |
+| --- | --- | --- |
+| `faults`, with the full hour and 24 faults, once on each of three such machines | 207, 578, 155 ms | 100 ms: missed |
+| One run on three separate two-core machines, with a 60 s window and uncorrected clocks. One limps in turn: 20 disk operations a second, 200 ms of delay, 10% loss, a link of 5 Mbit/s. | 138 ms | 200 ms: met |
