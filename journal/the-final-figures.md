@@ -83,3 +83,43 @@ All 42 runs finished. **No answer was wrong, no on-time reading was refused**, a
 - Some things are worse than in the release. The hour takes 11% to 24% more disk, and an acknowledgement over HTTP 5 to 10 ms more at p99. Through faults the worst acknowledgement was higher in every round, and the nodes were busier in two, though for a shorter time.
 - The first HTTP run took more CPU than the release's. Its sender was dearer by as much against its other runs, which suggests slow cores. That was not traced.
 - Flat out, both versions are slower than [last time](the-speed-work-measured.md#cost-and-the-fleet-over-mqtt), when the ratios were 1.8, 1.7 and 1.3. The builds of then and now were not compared directly, so a small loss is not ruled out. Only 12 to 54 s were timed.
+
+## Ten million plugs, and the fleet over MQTT
+
+Only `c73f475d` ran, since the release fails at 4 million. The machine had AVX2, the seeds were 948571 to 948573, and the scripts are in `2f2fa4f5`.
+
+    1  faults --plugs 10000000 --window 300 --fill 0 --settle 240 --faults 9    # SURETY_JAVA_OPTS=-Xmx8g
+    2  faults --faults 7 --node-count 5 --window 20 --protocol mqtt
+       faults --faults 7 --node-count 5 --window 20 --protocol mqtt_json --tls
+
+The MQTT runs took place while the large cluster filled its window, so **that was alone on the machine when it was timed**. Each of its nodes was paused, then each killed, then each paused again.
+The faults began 336, 284 and 284 s after the start, so twice the window was not quite full for the first pauses. All nine runs finished. **No answer was wrong, no reading was refused**, and no exact task's result was inexact.
+
+| | 10 million | MQTT | MQTT with JSON and TLS |
+| --- | --- | --- | --- |
+| waits for the host, s | under 1 while timed | 269, 2, 3, in the whole round | the same |
+| result delay p50, ms | 110, 105, 103 | 109, 62, 67 | 6894, 109, 6210 |
+| p99 | 237, 268, 246 | 8634, 335, 363 | 32457, 17465, 26870 |
+| **worst** | **294, 323, 273** | **8675, 336, 366** | **32604, 17580, 26919** |
+| worst after a pause | 294, 323, 273 | 400, 176, 149 | 2969, 217, 624 |
+| after a kill | 237, 215, 264 | 184, 109, 137 | 32589, 1847, 26912 |
+| after a restart | 192, 273, 253 | 8671, 336, 366 | 30590, 17569, 25033 |
+| the probe's longest force | 70, 89, 94 | | |
+| exact tasks' results labelled delayed | 0, 0, 0 | 48, 0, 0 | 141, 48, 114 |
+| acknowledgement p99, s | 0.73, 0.88, 0.90 | 16.3, 4.8, 4.7 | 31.2, 16.7, 25.6 |
+| worst acknowledgement | 0.92, 1.13, 1.16 | 17.4, 5.2, 5.3 | 32.6, 17.4, 27.1 |
+| servers' cores | 3.31, 3.29, 3.21 | 5.80, 5.32, 5.40 | 7.28, 6.81, 7.52 |
+| sender's cores | 0.90, 0.93, 0.92 | | |
+| resident, GB | 15.9, 15.6, 15.8 | 4.0, 3.8, 3.7 | 5.1, 4.7, 4.9 |
+| disk, GB | 33.8, 29.9, 28.7 | 0.6, 0.6, 0.6 | 0.7, 0.6, 0.7 |
+
+**Ten million plugs stayed within 400 ms in all three runs.** That is not the whole target, which asks for 24 faults, and for `drift` and `huge-homes` too. `fleet_now` was always degraded, and once delayed.
+The stall of 2.1 s did not recur, and neither did the disk stall. That fits [the guess](unforced-writes.md), though three runs cannot prove it.
+
+**Over MQTT, results wait for the homes that are moving.** With TLS they waited up to 33 s, where [the earlier runs](latecomers.md#measured) had 15 to 17 s, and the 27 s was on a quiet host.
+The seeds, the build and the neighbour all differ, and the cause was not traced. Without TLS the crowded round waited 8.7 s.
+
+## What was not run
+
+The first section was expected to take 44 minutes and took 55, since four clusters that fill at once are slow on a crowded host. That left no time for 24 faults at ten million plugs, `drift` or `huge-homes`.
+The other profiles flat out, a healthy MQTT fleet, overload, `silence`, the baseline and the peers were not run either.
