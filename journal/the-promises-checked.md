@@ -85,3 +85,9 @@ It ran once, on `ad157ea5`, with the fresh seed 91427, in 11 minutes on 12 cores
 | The scripts for `retain`, fences, SQL clients, webhooks, expired labels and gaps | No wrong row, and no refused backlog. In the runs at fences up to three results of a stream under `keys: silent` were `delayed`, around the kill or as backlogs came. That was not traced. |
 
 Kafka by row and a hold's estimated median were not repeated. Fourteen more runs of the graphs had passed on earlier builds, each with the features that it then had.
+
+## After the last fix
+
+Of the 10,000 fresh seeds 8400001 to 8410000, one failed on `ad157ea5`: the cluster [never started again](directory-tokens.md#what-i-got-wrong). That was cured in `fc55b84d`, and all 10,000 then passed.
+
+The author of that cure also ran the tester's repeat on it, with the seed 91528. Every check passed. The script for fences first failed to start, as it made a folder that the harness now makes, and passed once that was mended.
