@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.surety</groupId>
     <artifactId>surety</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
 
   <artifactId>surety-api</artifactId>

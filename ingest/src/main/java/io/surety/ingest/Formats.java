@@ -12,7 +12,7 @@ import java.util.function.Function;
 /** The parts that this module's binary formats share. */
 public final class Formats {
     /** Of entries and snapshots. */
-    public static final int VERSION = 6;
+    public static final int VERSION = 7;
 
     /** The first in which slides that are not held go to disk too, and the oldest have their {@code Headway}. */
     public static final int ANY_SPILLS = 6;

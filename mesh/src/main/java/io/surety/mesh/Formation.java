@@ -31,8 +31,9 @@ public final class Formation {
     private static final String FILE = "identity";
 
     /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
+    private static final int FIRST_WITH_LINEAGE = 3;
     private static final int OLDEST_FORMAT_VERSION = 1;
     private static final Codec<Identity> CODEC = Codec.json(Identity.class);
     private static final long ASK_PERIOD_MS = 200;
@@ -58,7 +59,7 @@ public final class Formation {
     private boolean invited;
     private boolean withheld;
     private boolean remembers;
-    private boolean ofEarlierRelease;
+    private boolean predatesLineage;
     private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
@@ -89,8 +90,8 @@ public final class Formation {
                         + messenger.self().id());
             }
             Identity read = CODEC.decode(in.getRaw(in.remaining()));
-            ofEarlierRelease = stored.version() < FORMAT_VERSION;
-            lastWrite = ofEarlierRelease ? upgraded : lastWrite;
+            predatesLineage = stored.version() < FIRST_WITH_LINEAGE;
+            lastWrite = predatesLineage ? upgraded : lastWrite;
             Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
             remembers = true;
             platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
@@ -117,8 +118,8 @@ public final class Formation {
     }
 
     /** Whether an earlier release was the last to use this directory. */
-    public boolean isOfEarlierRelease() {
-        return ofEarlierRelease;
+    public boolean predatesLineage() {
+        return predatesLineage;
     }
 
     /** Says that the rest of such a directory has been brought up to date. Only then does this file say so. */

@@ -116,11 +116,11 @@ final class DataDirectory {
     }
 
     private void read() {
-        byte[] stored = formation.isOfEarlierRelease() ? null : CheckedFile.read(disk, FILE, FORMAT_VERSION);
+        byte[] stored = formation.predatesLineage() ? null : CheckedFile.read(disk, FILE, FORMAT_VERSION);
         if (stored != null) {
             lineage = CODEC.decode(stored);
             disk.delete(EARLIER_FILE);
-        } else if (formation.isOfEarlierRelease()) {
+        } else if (formation.predatesLineage()) {
             byte[] earlier = CheckedFile.read(disk, EARLIER_FILE, EARLIER_FORMAT_VERSION);
             var _ = note(Lineage.beginning(Token.NONE, false)
                     .inUseSince(earlier == null ? 0 : Codec.json(Earlier.class).decode(earlier).firstVersion));
