@@ -4,7 +4,9 @@ import io.surety.query.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,14 +33,28 @@ final class RemoveCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        JsonNode reply =
-                Json.MAPPER.readTree(cluster.api().withPatience(PATIENCE).removeNodes(ids, dryRun));
+        // A removal that is asked for again, since its reply was lost, has nothing left to give up.
+        Set<String> losses = new LinkedHashSet<>(ask(true));
         String named = String.join(", ", ids);
-        System.out.println(
-                dryRun
-                        ? "Would remove " + named + ". Nothing was changed."
-                        : "Removed " + named + ". `surety status` lists the replicas that are still missing.");
-        reply.path("gives_up").forEach(loss -> System.out.println("  " + loss.asString()));
+        String outcome = "The removal of " + named + " is not confirmed.";
+        try {
+            if (dryRun) {
+                outcome = "Would remove " + named + ". Nothing was changed.";
+            } else {
+                losses.addAll(ask(false));
+                outcome = "Removed " + named + ". `surety status` lists the replicas that are still missing.";
+            }
+        } finally {
+            System.out.println(outcome);
+            losses.forEach(loss -> System.out.println("  " + loss));
+        }
         return 0;
+    }
+
+    /** Returns what the removal gives up. */
+    private List<String> ask(boolean onlyCheck) throws IOException, InterruptedException {
+        JsonNode reply =
+                Json.MAPPER.readTree(cluster.api().withPatience(PATIENCE).removeNodes(ids, onlyCheck));
+        return reply.path("gives_up").valueStream().map(JsonNode::asString).toList();
     }
 }

@@ -179,17 +179,24 @@ public record Findings(
         if (2 * left.size() <= voters.size()) {
             throw NodeEdits.wouldStrand(leaving, voters, title);
         }
+        // An emptied node joins the cluster long before its replicas are refilled, so each log must speak for itself.
         List<String> lost = voters.stream()
                 .filter(node -> !left.contains(node)
-                        || (isEmpty(node) && logOf(node, group).isEmpty()))
+                        || (witnesses.containsKey(node) && logOf(node, group).isEmpty()))
                 .toList();
-        if (2 * lost.size() < voters.size()) {
-            return Optional.empty();
+        String goesOn = furthest(group, placement)
+                .map(node -> ", and goes on from the copy on " + node)
+                .orElse("");
+        if (2 * lost.size() >= voters.size()) {
+            return Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " held" + goesOn);
         }
-        return Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " held"
-                + furthest(group, placement)
-                        .map(node -> ", and goes on from the copy on " + node)
-                        .orElse(""));
+        List<String> doubted = left.stream()
+                .filter(node -> logOf(node, group).filter(LogSummary::doubted).isPresent())
+                .toList();
+        return 2 * (lost.size() + doubted.size()) < voters.size()
+                ? Optional.empty()
+                : Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " still held, if "
+                        + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
     }
 
     /** The map says where a group should be. Only its logs say who votes, and a removed node may still be a voter. */
