@@ -57,6 +57,11 @@ public final class CatalogEdits {
         InnerEdits.addVertices(draft, inner.vertices());
         VertexStarts.startReady(draft);
         InnerEdits.settle(draft);
+        // Only now, since a task's inputs may have changed after it.
+        tasks.stream()
+                .filter(change -> change.action().equals("updated"))
+                .forEach(change -> InexactHistory.keepInheriting(
+                        draft, draft.map().task(change.name()).orElseThrow()));
         ClusterMap after = draft.map();
         Capacity.requireRoomInMap(before, after);
         return new Applied(
@@ -68,12 +73,13 @@ public final class CatalogEdits {
     }
 
     private static Applied.Change withFirstResult(ClusterMap map, Applied.Change change) {
-        return change.action().equals("created")
-                ? new Applied.Change(
+        TaskEntry task = map.task(change.name()).orElseThrow();
+        return change.action().equals(UNCHANGED)
+                ? change
+                : new Applied.Change(
                         change.name(),
                         change.action(),
-                        map.task(change.name()).orElseThrow().first())
-                : change;
+                        change.action().equals("created") ? task.first() : changedFrom(task));
     }
 
     /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
@@ -251,14 +257,13 @@ public final class CatalogEdits {
             throw conflict("the query of task " + wanted.name()
                     + " cannot change; add a task under a new name, then delete this one");
         }
-        List<TaskEntry.EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
+        List<TaskEntry.EarlierContract> earlier = task.earlierContracts();
         if (task.first() != null) {
             long decided = draft.markOf(FeedId.results(task.id())).safe();
-            earlier.removeIf(old -> old.through() <= decided);
             long clockMs = draft.clockMs(stream);
             // Under the wall clock a slide may be answered as soon as it ends, before it closes.
             long through = stream.definition().wallClock() ? StreamSchema.slideOf(clockMs) : draft.dueThrough(stream);
-            earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
+            earlier = InexactHistory.contractsUpTo(task, through, decided);
         }
         TaskEntry updated = task.withDefinition(wanted, earlier);
         draft.put(updated);

@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ final class Starts {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
         after = Math.max(after, labelledAfter(draft, task));
+        if (!task.definition().contract().inherits() && !Upstream.isInner(task.name())) {
+            after = Math.max(after, new InexactHistory(draft.map()).readThrough(task));
+        }
         SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
         GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
         Map<Measure, Long> ifShared = new LinkedHashMap<>();
