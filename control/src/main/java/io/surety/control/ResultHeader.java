@@ -45,6 +45,8 @@ public record ResultHeader(
 
     /** Only for a result that goes without silent homes. */
     private static final int VERSION_WITH_SILENT = 5;
+    /** Only for a result whose coverage does not follow from its row counts. */
+    private static final int VERSION_WITH_SHARE = 6;
 
     private static final int VERSION_WITHOUT_INHERITED = 2;
 
@@ -102,15 +104,32 @@ public record ResultHeader(
             return of(withheld, rowCounts, inherited, Silent.NONE);
         }
 
-        /** Row counts alone would overlook withheld keys that are new. */
         public static Coverage of(
                 List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited, Silent silent) {
+            return of(withheld, rowCounts, inherited, silent, 0);
+        }
+
+        /**
+         * Row counts alone would overlook withheld keys that are new.
+         *
+         * @param uncounted the share of the stream's keys that are withheld, and have no last known rows
+         */
+        public static Coverage of(
+                List<Withheld> withheld,
+                List<Long> rowCounts,
+                SortedMap<Integer, Inherited> inherited,
+                Silent silent,
+                double uncounted) {
             long missing =
                     withheld.stream().mapToLong(part -> part.keys.width()).sum();
             double ofKeys = 1 - (double) missing / HashRange.ALL.width();
-            double ofRows = shareOfRows(withheld, rowCounts, inherited, silent.rows, ofKeys);
+            double ofRows = (1 - uncounted) * shareOfRows(withheld, rowCounts, inherited, silent.rows, 1);
             double most = silent.partitions.isEmpty() ? 1 : Math.nextDown(1.0);
             return new Coverage(withheld, rowCounts, inherited, silent, Math.min(most, Math.min(ofKeys, ofRows)));
+        }
+
+        private Coverage withShare(double other) {
+            return new Coverage(withheld, rowCounts, inherited, silent, other);
         }
 
         /** What a partition's children inherit from it, or null if nothing is known. */
@@ -266,9 +285,7 @@ public record ResultHeader(
         out.putVarint(Double.doubleToLongBits(declaredError)).putString(cause);
         WITHHELD.write(out, own.withheld);
         NUMBERS.write(out, own.rowCounts);
-        int version = !own.silent.equals(Silent.NONE)
-                ? VERSION_WITH_SILENT
-                : inputs.isEmpty() ? VERSION : VERSION_WITH_INPUTS;
+        int version = leastVersion();
         out.putByte(version).putString(Objects.requireNonNullElse(failure, ""));
         INHERITED.write(out.putSigned(countedReadings), own.inherited);
         if (version >= VERSION_WITH_INPUTS) {
@@ -278,7 +295,20 @@ public record ResultHeader(
             WITHHELD.write(out, own.silent.partitions);
             out.putVarint(own.silent.rows);
         }
+        if (version >= VERSION_WITH_SHARE) {
+            out.putLong(Double.doubleToLongBits(own.share));
+        }
         return out.toBytes();
+    }
+
+    private int leastVersion() {
+        if (own.share != Coverage.of(own.withheld, own.rowCounts, own.inherited, own.silent).share) {
+            return VERSION_WITH_SHARE;
+        }
+        if (!own.silent.equals(Silent.NONE)) {
+            return VERSION_WITH_SILENT;
+        }
+        return inputs.isEmpty() ? VERSION : VERSION_WITH_INPUTS;
     }
 
     public static ResultHeader decode(byte[] encoded) {
@@ -297,7 +327,7 @@ public record ResultHeader(
             return new ResultHeader(decidedAtMs, ceilingMs, declaredError, cause, coverage, null, Globals.UNCOUNTED);
         }
         int version = in.getByte();
-        if (version > VERSION_WITH_SILENT || version < VERSION_WITHOUT_INHERITED) {
+        if (version > VERSION_WITH_SHARE || version < VERSION_WITHOUT_INHERITED) {
             throw new MalformedBytesException("a result's header has the unknown version " + version);
         }
         String failure = in.getString();
@@ -305,12 +335,13 @@ public record ResultHeader(
         SortedMap<Integer, Inherited> inherited = version >= VERSION ? INHERITED.read(in) : new TreeMap<>();
         List<InputFlaw> inputs = version >= VERSION_WITH_INPUTS ? InputFlaw.LIST.read(in) : List.of();
         Silent silent = version >= VERSION_WITH_SILENT ? new Silent(WITHHELD.read(in), in.getVarint()) : Silent.NONE;
+        Coverage counted = Coverage.of(withheld, rowCounts, inherited, silent);
         return new ResultHeader(
                 decidedAtMs,
                 ceilingMs,
                 declaredError,
                 cause,
-                Coverage.of(withheld, rowCounts, inherited, silent),
+                version >= VERSION_WITH_SHARE ? counted.withShare(Double.longBitsToDouble(in.getLong())) : counted,
                 failure.isEmpty() ? null : failure,
                 countedReadings,
                 inputs);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class ContractKeeper {
     private static final long USUAL_WORK_MS = 1_000;
     private static final long RETRY_MS = 100;
     private static final long COUNT_RETRY_MS = 10;
+    private static final long COUNT_PATIENCE_MS = 50;
     private static final long OVERDUE_RETRY_MS = 300;
     /** In a hold, an estimate and the rows that it leads to are made this long before they may be used. */
     private static final long HEAD_START_IN_HOLD_MS = 600;
@@ -172,16 +174,17 @@ final class ContractKeeper {
                 windowEnd,
                 Math.max(globalsStalledAtMs, rows.laggardsProgressedAtMs(windowEnd) + Deadlines.CATCHING_UP_MS),
                 OVERDUE_RETRY_MS,
-                () -> rows.tallyAt(windowEnd, uncounted.getAsBoolean()));
+                () -> rows.tallyAt(windowEnd, uncounted.getAsBoolean(), COUNT_PATIENCE_MS));
         return null;
     }
 
-    /** For a result that has all its rows, but whose globals did not count its readings. Null until the partitions have. */
+    /** For a result that every partition has made. Null until they have counted its rows, and if asked its readings. */
     @Nullable
-    Tally count(long windowEnd) {
+    Tally count(long windowEnd, boolean readings) {
         Tally tally = counts.bestFor(windowEnd);
         if (tally == null) {
-            counts.pursue(windowEnd, Long.MIN_VALUE, COUNT_RETRY_MS, () -> rows.tallyAt(windowEnd, true));
+            counts.pursue(
+                    windowEnd, Long.MIN_VALUE, COUNT_RETRY_MS, () -> rows.tallyAt(windowEnd, readings, USUAL_WORK_MS));
         }
         return tally;
     }
@@ -200,6 +203,7 @@ final class ContractKeeper {
      *
      * @param tally only for a lone result
      * @param failures where several hold, the first counts
+     * @param last the coverage of the result before
      */
     Span label(
             StreamEntry stream,
@@ -208,10 +212,12 @@ final class ContractKeeper {
             long through,
             @Nullable Tally tally,
             List<FailedSlides> failures,
-            List<InputFlaw> inputs) {
+            List<InputFlaw> inputs,
+            Supplier<ResultHeader.Coverage> last) {
         if (tally != null && !tally.coverage().silent().partitions().isEmpty()) {
             causes.noteHold(stream, through);
         }
+        WithheldInputs withheld = WithheldInputs.among(inputs);
         List<Span.Item> headers = new ArrayList<>();
         long done = after;
         while (done < through) {
@@ -232,7 +238,12 @@ final class ContractKeeper {
                     .reduce(Math.min(through, Math.min(terms.through(), alikeThrough)), Math::min);
             ResultHeader.Coverage covered = tally != null
                     ? tally.coverage()
-                    : mayWithhold(task, contract) ? rows.completeAt(task, done) : ResultHeader.Coverage.WHOLE;
+                    : mayWithhold(task, contract) || contract.inherits()
+                            ? rows.completeAt(task, done)
+                            : ResultHeader.Coverage.WHOLE;
+            if (!withheld.flaws().isEmpty()) {
+                covered = withheld.lower(covered, last.get(), stream.ownersOf(done));
+            }
             long readings = tally == null ? Globals.UNCOUNTED : tally.slideReadings();
             headers.add(new Span.Item(
                     done,

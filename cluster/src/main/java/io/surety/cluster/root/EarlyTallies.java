@@ -10,6 +10,7 @@ import io.surety.mesh.Async;
 import io.surety.operators.EarlyGlobals;
 import io.surety.operators.early.Proposal;
 import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,6 +73,10 @@ record EarlyTallies(
         SortedMap<Integer, ResultHeader.Inherited> inherited = new TreeMap<>();
         long silentRows = 0;
         long readings = 0;
+        long keys = 0;
+        long uncountedKeys = 0;
+        long answeredWidth = 0;
+        long uncountedWidth = 0;
         for (int index = 0; index < owners.size(); index++) {
             int number = owners.get(index).number();
             ResultHeader.Withheld part =
@@ -81,6 +86,9 @@ record EarlyTallies(
                 counts.set(number, outcome.rows() + outcome.silentRows());
                 silentRows += outcome.silentRows();
                 readings += outcome.slideReadings();
+                keys += outcome.keys().all();
+                uncountedKeys += outcome.keys().uncounted();
+                answeredWidth += part.keys().width();
                 if (outcome.early()) {
                     early.add(part);
                 }
@@ -91,13 +99,18 @@ record EarlyTallies(
                 return Optional.empty();
             }
             withheld.add(part);
+            uncountedWidth += known.rows() == 0 ? part.keys().width() : 0;
             counts.set(number, known.ancestor() == number ? known.rows() : RowCounts.UNKNOWN);
             if (known.ancestor() != number) {
                 inherited.put(number, known);
             }
         }
+        // A partition that does not answer is taken to have keys by its share of the hashes.
+        double uncounted =
+                (uncountedWidth + (double) answeredWidth * uncountedKeys / Math.max(1, keys)) / HashRange.ALL.width();
         Tally tally = new Tally(
-                ResultHeader.Coverage.of(withheld, counts, inherited, new ResultHeader.Silent(early, silentRows)),
+                ResultHeader.Coverage.of(
+                        withheld, counts, inherited, new ResultHeader.Silent(early, silentRows), uncounted),
                 readings);
         return Optional.of(new Offer(
                 new EarlyGlobals(proposal.globals(), proposal.asOf(), tally.encode()).encode(),

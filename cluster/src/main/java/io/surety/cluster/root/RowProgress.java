@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How far each partition has come with a task's rows, by its quickest replica, and how many rows it has. */
 final class RowProgress {
-    private static final long COUNT_PATIENCE_MS = 50;
 
     private final NodeServices services;
     private final Loop loop;
@@ -207,7 +206,7 @@ final class RowProgress {
     }
 
     /** What a result would have if it were decided now; empty if some partition cannot say. */
-    CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings) {
+    CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings, long patienceMs) {
         List<ResultHeader.Withheld> withheld = laggards(slide)
                 .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
                 .toList();
@@ -217,7 +216,7 @@ final class RowProgress {
         Poller<PartitionCalls.RowsReached> counts = pollerUpTo(slide);
         counts.follow(followedEntries());
         List<CompletableFuture<Count>> parts = byNumber(
-                followed -> countAt(counts, followed, slide, countsReadings),
+                followed -> countAt(counts, followed, slide, countsReadings, patienceMs),
                 CompletableFuture.completedFuture(Count.NONE));
         return Async.all(loop, parts).thenApply(all -> {
             List<Long> rowCounts = all.stream().map(Count::rows).toList();
@@ -236,7 +235,11 @@ final class RowProgress {
     }
 
     private CompletableFuture<Count> countAt(
-            Poller<PartitionCalls.RowsReached> counts, Followed followed, long slide, boolean countsReadings) {
+            Poller<PartitionCalls.RowsReached> counts,
+            Followed followed,
+            long slide,
+            boolean countsReadings,
+            long patienceMs) {
         if (!followed.entry.owns(slide)) {
             return CompletableFuture.completedFuture(Count.NONE);
         }
@@ -246,7 +249,7 @@ final class RowProgress {
         CompletableFuture<Count> count = counts.ask(new PartitionPoll.Ask(followed.entry.number(), slide - 1))
                 .thenApply(reached -> new Count(reached.rowCount(), reached.slideReadings()));
         return Async.orElse(
-                Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), new Count(UNKNOWN, Globals.UNCOUNTED));
+                Async.within(loop, patienceMs, "a row count", count), new Count(UNKNOWN, Globals.UNCOUNTED));
     }
 
     /** Parents have lower numbers, so a count passes down any number of splits. */

@@ -187,7 +187,10 @@ final class TaskRoot {
                 keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
             }
         } else if (made >= oldestResult && isUncounted(task, oldestResult)) {
-            decideAlone(oldestResult, keeper.count(oldestResult));
+            decideAlone(oldestResult, keeper.count(oldestResult, true));
+        } else if (made >= oldestResult
+                && WithheldInputs.among(inputs.at(oldestResult)).needRowCounts()) {
+            decideAlone(oldestResult, keeper.count(oldestResult, false));
         } else {
             decideResults(FeedId.results(taskId), made, () -> List.of(headersUpTo(made, null)));
         }
@@ -259,7 +262,7 @@ final class TaskRoot {
         }
         try {
             byte[] header = control.machine().feed(FeedId.results(taskId)).log().get(resultsThrough());
-            return ResultHeader.decode(Objects.requireNonNull(header)).coverage();
+            return ResultHeader.decode(Objects.requireNonNull(header)).own();
         } catch (MissingSlidesException underRepair) {
             return ResultHeader.Coverage.WHOLE;
         }
@@ -294,16 +297,23 @@ final class TaskRoot {
 
     private ControlMachine.Decision headersUpTo(long through, @Nullable Tally tally) {
         List<InputFlaw> flaws = inputs.at(through);
+        WithheldInputs ofInputs = WithheldInputs.among(flaws);
         Predicate<HashRange> withheld =
-                keys -> (tally != null && tally.coverage().withholds(keys))
-                        || InputFlaw.ofKind(InputFlaw.Withheld.class, flaws)
-                                .anyMatch(part -> part.keys().contains(keys));
+                keys -> (tally != null && tally.coverage().withholds(keys)) || ofInputs.withhold(keys);
         List<FailedSlides> failures = task().plan().gathersAcrossPartitions() && !withheld.test(HashRange.ALL)
                 ? gather.failures()
                 : rows.failures(withheld);
         return new ControlMachine.Decision(
                 FeedId.results(taskId),
-                keeper.label(stream(), task(), resultsThrough(), through, tally, failures, flaws),
+                keeper.label(
+                        stream(),
+                        task(),
+                        resultsThrough(),
+                        through,
+                        tally,
+                        failures,
+                        flaws,
+                        () -> lastCoverage(task())),
                 false);
     }
 

@@ -14,6 +14,7 @@ import io.surety.operators.early.Proposal;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
+import io.surety.storage.block.KeyCensus;
 import java.util.List;
 
 /** What is asked of a partition. */
@@ -181,6 +182,8 @@ public final class PartitionCalls {
             new Codec<>(
                     (out, outcome) -> out.putVarint(outcome.rows())
                             .putVarint(outcome.silentRows())
+                            .putVarint(outcome.keys().all())
+                            .putVarint(outcome.keys().uncounted())
                             .putVarint(outcome.slideReadings())
                             .putBoolean(outcome.early())
                             .putBoolean(outcome.closed())
@@ -188,6 +191,7 @@ public final class PartitionCalls {
                     in -> new Proposal.Outcome(
                             in.getVarint(),
                             in.getVarint(),
+                            new KeyCensus(in.getVarint(), in.getVarint()),
                             in.getVarint(),
                             in.getBoolean(),
                             in.getBoolean(),

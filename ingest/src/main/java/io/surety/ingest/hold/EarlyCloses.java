@@ -8,6 +8,7 @@ import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.EarlyBlocks;
 import io.surety.storage.block.Homes;
+import io.surety.storage.block.KeyCensus;
 import io.surety.storage.block.Spills;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -181,6 +183,11 @@ public final class EarlyCloses implements EarlyBlocks {
             readings += store.sizeOf(next);
         }
         return readings;
+    }
+
+    @Override
+    public KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted) {
+        return KeyCensus.of(store, windowStart, withheld, counted);
     }
 
     public long heapBytes() {

@@ -93,6 +93,11 @@ public final class EarlyRows {
             site.answer(new Proposal.Outcome(
                     rows.rowCount(),
                     rows.withheldRows(),
+                    site.blocks()
+                            .countKeys(
+                                    windowEnd - keyed.longestWindowSeconds(),
+                                    silentAt(windowEnd, draft.silence),
+                                    rows::hasCountOf),
                     site.blocks().readingsIn(windowEnd - plan.slideSeconds(), windowEnd),
                     draft.silence != null,
                     closedThrough >= windowEnd,
@@ -145,9 +150,13 @@ public final class EarlyRows {
         return next.rows;
     }
 
-    private ShownRows withoutSilent(ShownRows all, EarlyBlocks.Silence silence, long windowEnd) {
+    private LongPredicate silentAt(long windowEnd, EarlyBlocks.@Nullable Silence silence) {
         long start = windowEnd - keyed.longestWindowSeconds();
-        LongPredicate silent = home -> silence.withholds(home, start, windowEnd);
+        return home -> silence != null && silence.withholds(home, start, windowEnd);
+    }
+
+    private ShownRows withoutSilent(ShownRows all, EarlyBlocks.Silence silence, long windowEnd) {
+        LongPredicate silent = silentAt(windowEnd, silence);
         if (shown != null) {
             return all.without(silent, shown.countsOf(silent));
         }

@@ -3,6 +3,7 @@ package io.surety.operators.early;
 import io.surety.operators.EarlyGlobals;
 import io.surety.operators.Globals;
 import io.surety.query.plan.QueryPlan;
+import io.surety.storage.block.KeyCensus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,13 @@ public record Proposal(long windowEnd, Globals globals, long asOf) {
      * @param doubtful whether the query fails, perhaps only for want of the silent homes' readings
      */
     public record Outcome(
-            long rows, long silentRows, long slideReadings, boolean early, boolean closed, boolean doubtful) {}
+            long rows,
+            long silentRows,
+            KeyCensus keys,
+            long slideReadings,
+            boolean early,
+            boolean closed,
+            boolean doubtful) {}
 
     /** From decided globals, which are absent if the windows are empty. */
     public static Proposal decided(QueryPlan plan, long windowEnd, byte @Nullable [] globals) {

@@ -77,6 +77,11 @@ public final class ShownRows {
         return counts;
     }
 
+    /** Whether it knows how many rows a withheld home last had, and those were some. */
+    public boolean hasCountOf(long home) {
+        return whole.withheld().containsKey(home);
+    }
+
     public int rowCount() {
         return whole.rowCount();
     }

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's held slides that have closed early, for all but some {@link Homes}. Every replica gives the same answers. */
@@ -26,6 +27,9 @@ public interface EarlyBlocks {
     /** The last that the present hold has announced, which may be yet to begin. Null if no slide is closed early now. */
     @Nullable
     Silence newestSilence();
+
+    /** @param counted the withheld homes that have last known rows */
+    KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted);
 
     /** Those saved so far in the slides (after, through], open or not. */
     long readingsIn(long after, long through);

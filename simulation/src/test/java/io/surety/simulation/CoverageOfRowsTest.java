@@ -1,0 +1,102 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.ResultQuery;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.Routing;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A label's coverage is held against the share of the true rows that its result has. */
+class CoverageOfRowsTest {
+    private static final int ROWS = SilentFleet.HOMES * SilentFleet.PLUGS;
+
+    private final SilentFleet fleet = new SilentFleet(1);
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.75})
+    void aTaskThatIsAddedInAHoldCountsTheSilentHomesByTheirKeys(double least) {
+        fleet.start();
+        fleet.silent = home -> home % 5 < 3;
+        fleet.run(10);
+        fleet.apply(3, """
+                  added:
+                    sql: SELECT home, plug, SUM(load) AS total FROM $rows GROUP BY window_end, home, plug
+                    contract: {ceiling: 4s, fallback: {min_coverage: %s}}
+                """.formatted(least));
+        endTheSilenceAfter(15);
+
+        List<JsonNode> partial = partialResults("added", ROWS);
+        assertThat(partial.isEmpty()).isEqualTo(least > 0.4);
+        assertThat(partial).allMatch(result -> coverageOf(result) > 0.399);
+    }
+
+    @Test
+    void soDoPartitionsThatTakeOverInAHold() {
+        fleet.start();
+        fleet.apply(6, "");
+        fleet.run(2);
+        fleet.silent = home -> home % 5 == 0;
+        endTheSilenceAfter(30);
+
+        assertThat(partialResults("plugs", ROWS)).isNotEmpty();
+    }
+
+    /** The reader keeps one plug of some homes, so that its rows lie unevenly over its partitions. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderCountsTheRowsOfThePartitionsThatItWithholds(boolean addedInTheHold) {
+        HashRange crowded = HashRange.ALL.part(0, 3);
+        List<Long> homes = LongStream.range(0, SilentFleet.HOMES)
+                .filter(home -> crowded.contains(Routing.hashOf(home)))
+                .boxed()
+                .toList();
+        String reader =
+                """
+                  reader:
+                    sql: SELECT home, plug, total FROM plugs WHERE plug = 0 OR %s
+                    contract: {ceiling: 6s, fallback: {inherit: true}}
+                """.formatted(homes.stream().map(home -> "home = " + home).collect(Collectors.joining(" OR ")));
+        fleet.start();
+        fleet.apply(3, addedInTheHold ? "" : reader);
+        fleet.run(10);
+        fleet.silent = homes.subList(0, 5)::contains;
+        fleet.run(10);
+        fleet.apply(3, reader);
+        endTheSilenceAfter(15);
+
+        assertThat(partialResults("reader", SilentFleet.HOMES + homes.size()))
+                .isNotEmpty()
+                .allMatch(result -> coverageOf(result) > 0.3);
+    }
+
+    private void endTheSilenceAfter(int seconds) {
+        fleet.run(seconds);
+        fleet.silent = _ -> false;
+        fleet.drain(_ -> true);
+        fleet.run(15);
+    }
+
+    /** Checks that none claims more than it has. */
+    private List<JsonNode> partialResults(String task, int trueRows) {
+        List<JsonNode> partial = fleet.results(task, ResultQuery.Rows.ALL).stream()
+                .filter(result -> !result.at("/quality/complete").asBoolean())
+                .toList();
+        for (JsonNode result : partial) {
+            assertThat(coverageOf(result))
+                    .as("%s", result.get("quality"))
+                    .isLessThanOrEqualTo((double) result.get("rows").size() / trueRows + 1e-9);
+        }
+        return partial;
+    }
+
+    private static double coverageOf(JsonNode result) {
+        return result.at("/quality/coverage").asDouble();
+    }
+}

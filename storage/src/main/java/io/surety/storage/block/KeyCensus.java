@@ -1,0 +1,31 @@
+package io.surety.storage.block;
+
+import java.util.function.LongPredicate;
+
+/**
+ * A partition's keys, by which withheld homes count towards a result's coverage if they have no last known rows.
+ *
+ * @param uncounted the keys of such homes, among {@code all}
+ */
+public record KeyCensus(long all, long uncounted) {
+    /** A key that has sent nothing for this long before a hold, nor in the window, has left the fleet. */
+    private static final long LEFT_AFTER_SECONDS = 300;
+
+    /** @param counted the withheld homes that have last known rows */
+    public static KeyCensus of(BlockStore store, long windowStart, LongPredicate withheld, LongPredicate counted) {
+        HashKeyTable keys = store.keys();
+        Homes homes = new Homes(store.schema());
+        long since = Math.min(windowStart, store.closedThrough() - LEFT_AFTER_SECONDS);
+        long all = 0;
+        long uncounted = 0;
+        for (int id = 0; id < keys.idLimit(); id++) {
+            if (keys.hasReadingPast(id, store.floor())) {
+                long home = homes.of(keys, id);
+                boolean lacking = withheld.test(home);
+                all += lacking || keys.hasReadingPast(id, since) ? 1 : 0;
+                uncounted += lacking && !counted.test(home) ? 1 : 0;
+            }
+        }
+        return new KeyCensus(all, uncounted);
+    }
+}
