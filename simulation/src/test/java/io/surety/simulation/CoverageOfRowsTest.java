@@ -71,9 +71,11 @@ class CoverageOfRowsTest {
         fleet.apply(3, reader);
         endTheSilenceAfter(15);
 
-        assertThat(partialResults("reader", SilentFleet.HOMES + homes.size()))
-                .isNotEmpty()
-                .allMatch(result -> coverageOf(result) > 0.3);
+        int rows = SilentFleet.HOMES + homes.size();
+        int silent = 5 * SilentFleet.PLUGS;
+        // It cannot know rows that it never had, so those count by their share of the keys.
+        int known = addedInTheHold ? (rows - silent) * ROWS / (ROWS - silent) : rows;
+        assertThat(partialResults("reader", known)).isNotEmpty().allMatch(result -> coverageOf(result) > 0.3);
     }
 
     private void endTheSilenceAfter(int seconds) {

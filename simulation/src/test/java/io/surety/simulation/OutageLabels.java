@@ -88,6 +88,9 @@ final class OutageLabels {
                         + lastKnown.values().stream()
                                 .mapToInt(Integer::intValue)
                                 .sum());
+        // A new home has no last known rows, and counts by its keys.
+        long added = missing.stream().filter(home -> home >= SilentFleet.HOMES).count();
+        least *= (double) SilentFleet.HOMES / (SilentFleet.HOMES + added);
         double coverage = result.at("/quality/coverage").asDouble();
         assertThat(coverage).as("%s", result).isBetween(0.6, Math.min(most, Math.nextDown(1.0)));
         if (missing.stream().allMatch(fleet.everSilent::contains)) {
