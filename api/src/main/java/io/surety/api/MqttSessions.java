@@ -1,5 +1,7 @@
 package io.surety.api;
 
+import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
+
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +50,13 @@ public interface MqttSessions {
      * @param number its place among the messages of its connection, from 1
      * @param digest of its topic and payload
      * @param repeated its DUP flag
+     * @param earliestMs the cluster's time from before it can have reached its node
      */
-    record Packet(int id, long number, long digest, boolean repeated) {}
+    record Packet(int id, long number, long digest, boolean repeated, long earliestMs) {
+        public Packet(int id, long number, long digest, boolean repeated) {
+            this(id, number, digest, repeated, UNKNOWN_CLOCK);
+        }
+    }
 
     /**
      * Asks for a time for some of a message's rows in one stream.
@@ -66,8 +73,14 @@ public interface MqttSessions {
      * Comes before the CONNACK, and shuts out the client's earlier connections.
      *
      * @param mayResume false for Clean Start, or if the client has been told that there is no session
+     * @param earliestMs with {@code latestMs}, the cluster's times between which the CONNECT reached its node. It yields to
+     *     a connection that may have come later.
      */
-    record Open(Connection connection, boolean mayResume) implements Step {}
+    record Open(Connection connection, boolean mayResume, long earliestMs, long latestMs) implements Step {
+        public Open(Connection connection, boolean mayResume) {
+            this(connection, mayResume, UNKNOWN_CLOCK, UNKNOWN_CLOCK);
+        }
+    }
 
     /** For a message that will not be sent again. */
     record TakeTime(Wish wish) implements Step {}
@@ -94,8 +107,18 @@ public interface MqttSessions {
     /** Comes after the PUBACK, or before the PUBCOMP. It spares a message of this connection with a later number. */
     record Release(int packetId, long throughNumber) implements Action {}
 
-    /** Says that the connection sent no answer to messages with a later number, and never will. */
-    record Close(long answeredThroughNumber) implements Action {}
+    /**
+     * Says that the connection sent no answer to messages with a later number, and never will.
+     *
+     * @param expiryMs what its DISCONNECT put in place of the connection's
+     */
+    record Close(long answeredThroughNumber, long expiryMs) implements Action {
+        public static final long SAME_EXPIRY = -1;
+
+        public Close(long answeredThroughNumber) {
+            this(answeredThroughNumber, SAME_EXPIRY);
+        }
+    }
 
     /** Keeps the session alive, and stores a byte of flags for a connection that resumes it. */
     record Touch(int subscriptions) implements Action {}

@@ -60,4 +60,14 @@ public interface StreamsView {
 
     /** The clock from before any pause of the node, during which a request may have waited to be read. */
     long clockBeforePauseMs(long streamId);
+
+    /** The cluster's time, or {@link #UNKNOWN_CLOCK}. */
+    default long clusterTimeMs() {
+        return UNKNOWN_CLOCK;
+    }
+
+    /** The same from before any pause of the node. */
+    default long clusterTimeBeforePauseMs() {
+        return UNKNOWN_CLOCK;
+    }
 }

@@ -160,6 +160,16 @@ final class FakeGateway implements Gateway {
             public long clockBeforePauseMs(long streamId) {
                 return clockMs - pausedMs;
             }
+
+            @Override
+            public long clusterTimeMs() {
+                return clockMs;
+            }
+
+            @Override
+            public long clusterTimeBeforePauseMs() {
+                return clockMs - pausedMs;
+            }
         };
     }
 

@@ -399,6 +399,13 @@ class MappedFaultsTest {
         setClock(10_000);
         client.publish(1, EXACTLY_ONCE, "meter", "1,2".getBytes(UTF_8));
         assertSaved(client);
+        assertThat(gateway.saved)
+                .as("it is the same until its PUBREL, with or without DUP")
+                .hasSize(3);
+        client.sendHex("62020001");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+        client.publish(1, EXACTLY_ONCE, "meter", "1,2".getBytes(UTF_8));
+        assertSaved(client);
         assertThat(gateway.saved).hasSize(4);
     }
 

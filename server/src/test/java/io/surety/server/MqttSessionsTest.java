@@ -21,6 +21,7 @@ import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -303,6 +304,113 @@ class MqttSessionsTest {
     void itIsServedIfTheClientHasStayed() throws IOException {
         publishAtASlowNode().complete(null);
         expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReleaseWaitsForTheResendBeforeIt(boolean resendIsBound) throws Exception {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        CompletableFuture<Void> slow = new CompletableFuture<>();
+        if (resendIsBound) {
+            sessions.beforeReply = _ -> slow;
+        } else {
+            gateway.beforeUpdate = () -> slow;
+        }
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        await(() -> !resendIsBound || sessions.replies.contains(MqttSessions.Status.SETTLED));
+        client.sendHex("62020001");
+        expectNoAnswerYet();
+        slow.complete(null);
+        expect(MqttMessageType.PUBREC);
+        expect(MqttMessageType.PUBCOMP);
+        assertThat(gateway.saved).hasSize(1);
+        assertThat(connect(false)).isTrue();
+        assertThatAnEqualReadingCounts();
+    }
+
+    private void assertThatAnEqualReadingCounts() throws IOException {
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void aCleanStartThatWasAcceptedWithNoMajorityEndsTheSessionLater() throws Exception {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        CompletableFuture<Void> majority = new CompletableFuture<>();
+        gateway.beforeUpdate = () -> majority;
+        connect(true);
+        hangUp();
+        majority.complete(null);
+        await(() -> sessions.taken.stream().anyMatch(step -> step instanceof MqttSessions.Open it && !it.mayResume()));
+        assertThat(connect(false)).isFalse();
+        assertThatAnEqualReadingCounts();
+    }
+
+    @Test
+    void aDisconnectCanEndTheSession() throws Exception {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        client.sendHex("e00700051100000000");
+        await(() -> sessions.taken.stream().anyMatch(step -> step instanceof InSession(var _, MqttSessions.Close _)));
+        assertThat(connect(false)).isFalse();
+        assertThatAnEqualReadingCounts();
+    }
+
+    @Test
+    void aKeysReadingsGetRisingTimesWhateverKeysShareTheirMessages() throws IOException {
+        connect(false);
+        List<String> payloads = List.of("1,1", "1,2\n2,2", "2,3");
+        for (int index = 0; index < payloads.size(); index++) {
+            publish(1 + index, "meter", payloads.get(index));
+        }
+        for (var _ : payloads) {
+            expect(MqttMessageType.PUBREC);
+        }
+        assertThat(loadsByTime(2)).containsExactly(2L, 3L);
+    }
+
+    private List<Long> loadsByTime(long home) {
+        return gateway.saved.entrySet().stream()
+                .filter(reading -> reading.getKey().getLast() == home)
+                .sorted(Comparator.comparing(reading -> reading.getKey().getFirst()))
+                .map(reading -> reading.getValue() / 1000)
+                .toList();
+    }
+
+    private void deliverElsewhereDuringAPause(long pauseMs) throws IOException {
+        long startMs = gateway.horizonMs;
+        gateway.horizonMs = startMs + 1_000;
+        connect(false);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        release();
+        gateway.horizonMs = startMs + pauseMs;
+        gateway.pausedMs = pauseMs;
+    }
+
+    @Test
+    void aConnectThatWaitedOutAPauseYieldsToALaterOne() throws IOException {
+        deliverElsewhereDuringAPause(2_000);
+        sendConnect(false);
+        assertThat(client.read()).isNull();
+    }
+
+    @Test
+    void aMessageThatWaitedUntilItsSessionWasForgottenIsNotSaved() throws IOException {
+        connect(false);
+        MqttClient atPausedNode = client;
+        deliverElsewhereDuringAPause(160_000);
+        sessions.regroup(1);
+        client = atPausedNode;
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.DISCONNECT);
         assertThat(gateway.saved).hasSize(1);
     }
 }

@@ -40,6 +40,16 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment 
         return clockAt(beforePause, streamId);
     }
 
+    @Override
+    public long clusterTimeMs() {
+        return now.clusterTimeMs();
+    }
+
+    @Override
+    public long clusterTimeBeforePauseMs() {
+        return beforePause.clusterTimeMs();
+    }
+
     private static long clockAt(Stalls.Moment moment, long streamId) {
         ControlState state = moment.state();
         return state.map().stream(streamId)

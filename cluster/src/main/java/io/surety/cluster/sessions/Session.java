@@ -1,5 +1,7 @@
 package io.surety.cluster.sessions;
 
+import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
+
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
@@ -29,7 +31,7 @@ final class Session {
     private static final long SILENCE_MS = Duration.ofMinutes(10).toMillis();
 
     /** How long a session with nothing in it stays, to shut out an earlier connection whose node was paused. */
-    private static final long FENCE_MS = Duration.ofMinutes(2).toMillis();
+    static final long FENCE_MS = Duration.ofMinutes(2).toMillis();
 
     /** How long a resend waits for the last connection's node to say whether it sent the answer. */
     private static final long CLOSE_PATIENCE_MS = 4_000;
@@ -56,6 +58,10 @@ final class Session {
     boolean closed;
     int subscriptions;
     private long usedAtMs;
+    private long expiryMs;
+
+    /** The cluster's time by which the present connection's CONNECT had come. */
+    long connectedByMs = UNKNOWN_CLOCK;
 
     /** When a message was last bound, by any connection and by one before the present. */
     private long boundAtMs = Long.MIN_VALUE;
@@ -67,6 +73,7 @@ final class Session {
     Session(Connection connection, long turn, long nowMs) {
         this.connection = connection;
         this.turn = turn;
+        expiryMs = connection.expiryMs();
         usedAtMs = nowMs;
     }
 
@@ -85,6 +92,7 @@ final class Session {
         }
         boundByOthersAtMs = boundAtMs;
         connection = next;
+        expiryMs = next.expiryMs();
         turn = nextTurn;
         sequence = 0;
         closed = false;
@@ -100,7 +108,7 @@ final class Session {
     }
 
     private boolean isResumable(long nowMs) {
-        return connection.expiryMs() > 0 && nowMs <= usedAtMs + (closed ? 0 : SILENCE_MS) + connection.expiryMs();
+        return expiryMs > 0 && nowMs <= usedAtMs + (closed ? 0 : SILENCE_MS) + expiryMs;
     }
 
     void use(long nextSequence, long nowMs) {
@@ -118,13 +126,14 @@ final class Session {
     }
 
     /** Whether a packet of the present connection is the message that its id has stood for. */
-    Match match(Binding binding, Packet packet, long nowMs) {
+    Match match(Binding binding, Packet packet, long nowMs, Format rules) {
         if (binding.isCarriedBy(connection, packet)) {
             return Match.SAME;
         }
         boolean sameConnection = binding.nonce == connection.nonce();
-        // Some clients set no DUP flag. In a resumed session the id is enough.
-        boolean mayBeResend = packet.repeated() || !(sameConnection || binding.orphaned);
+        // Some clients set no DUP flag. The id is enough in a resumed session, and until its PUBREL.
+        boolean unreleased = rules != Format.FIRST && binding.answered == Answered.HOLDING_THE_ID;
+        boolean mayBeResend = packet.repeated() || (sameConnection ? unreleased : !binding.orphaned);
         if (!mayBeResend || binding.digest != packet.digest()) {
             return Match.NEW;
         } else if (binding.answered != Answered.FREEING_THE_ID) {
@@ -203,11 +212,26 @@ final class Session {
         }
     }
 
+    /** Takes the interval of a connection's DISCONNECT. The next connection may have been quicker. */
+    void changeExpiry(long nonce, long nextExpiryMs) {
+        if (nonce == connection.nonce()) {
+            expiryMs = nextExpiryMs;
+        }
+        if (nextExpiryMs == 0) {
+            dropIf(binding -> binding.nonce == nonce || nonce == connection.nonce());
+        }
+    }
+
+    /** For a Clean Start that is heard of only after a later connection. It freed the ids that were in use by then. */
+    void cleanBefore(long timeMs) {
+        dropIf(binding -> binding.nonce != connection.nonce() && binding.boundAtMs < timeMs && !binding.orphaned);
+    }
+
     /** Drops what has expired, and says whether that is the whole session. */
     boolean expire(long nowMs) {
         // A node may take long to notice that its client has gone, and the session's expiry counts only from then.
         boolean resumable = isResumable(nowMs);
-        dropIf(binding -> nowMs > Math.max(binding.boundAtMs, binding.leftAtMs) + SILENCE_MS + connection.expiryMs()
+        dropIf(binding -> nowMs > Math.max(binding.boundAtMs, binding.leftAtMs) + SILENCE_MS + expiryMs
                 && !(resumable && binding.nonce == connection.nonce()));
         return bindings.isEmpty() && !resumable && nowMs > usedAtMs + FENCE_MS;
     }
@@ -237,9 +261,10 @@ final class Session {
         out.putVarint(turn).putSigned(usedAtMs).putVarint(sequence);
         out.putSigned(boundAtMs).putSigned(boundByOthersAtMs);
         BINDINGS.write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
+        out.putSigned(expiryMs).putSigned(connectedByMs);
     }
 
-    static Session read(ByteReader in) {
+    static Session read(ByteReader in, Format format) {
         Session session = new Session(SessionCalls.CONNECTION.read(in), in.getVarint(), in.getSigned());
         session.sequence = in.getVarint();
         session.boundAtMs = in.getSigned();
@@ -248,6 +273,8 @@ final class Session {
         session.closed = in.getBoolean();
         session.subscriptions = in.getByte();
         session.bindings = BINDINGS.read(in);
+        session.expiryMs = format.added(in, session.expiryMs);
+        session.connectedByMs = format.added(in, UNKNOWN_CLOCK);
         session.weigh();
         return session;
     }

@@ -1,5 +1,7 @@
 package io.surety.cluster.sessions;
 
+import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
+
 import io.surety.api.MqttSessions.Action;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
@@ -44,7 +46,7 @@ final class SessionCalls {
                             .putSigned(stamp.timeMs()),
                     in -> new Stamp(in.getSigned(), BitSet.valueOf(in.getBytes()), in.getSigned()))
             .list();
-    static final Codec<List<Step>> STEPS = new Codec<>(SessionCalls::writeStep, SessionCalls::readStep).list();
+    static final Codec<List<Step>> STEPS = steps(Format.CURRENT);
 
     static final Method<List<Step>, List<Reply>> TAKE = new Method<>(
             "sessions.take",
@@ -53,12 +55,6 @@ final class SessionCalls {
             new Codec<>(SessionCalls::writeReply, SessionCalls::readReply).list());
 
     private static final Codec<List<Integer>> PACKET_IDS = PACKET_ID.list();
-    private static final Codec<Packet> PACKET = new Codec<>(
-            (out, packet) -> out.putVarint(packet.id())
-                    .putVarint(packet.number())
-                    .putLong(packet.digest())
-                    .putBoolean(packet.repeated()),
-            in -> new Packet(PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean()));
     private static final Codec<Wish> WISH = new Codec<>(
             (out, wish) -> {
                 KEYS.write(out.putSigned(wish.streamId()).putBytes(wish.rows().toByteArray()), wish.keys());
@@ -68,11 +64,26 @@ final class SessionCalls {
 
     private SessionCalls() {}
 
+    /** Reads that format, and writes the current one. */
+    static Codec<List<Step>> steps(Format format) {
+        return new Codec<Step>(SessionCalls::writeStep, in -> readStep(in, format)).list();
+    }
+
+    private static void writePacket(ByteWriter out, Packet packet) {
+        out.putVarint(packet.id()).putVarint(packet.number()).putLong(packet.digest());
+        out.putBoolean(packet.repeated()).putSigned(packet.earliestMs());
+    }
+
+    private static Packet readPacket(ByteReader in, Format format) {
+        return new Packet(
+                PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean(), format.added(in, UNKNOWN_CLOCK));
+    }
+
     private static void writeStep(ByteWriter out, Step step) {
         switch (step) {
             case Open open -> {
                 CONNECTION.write(out.putByte(0), open.connection());
-                out.putBoolean(open.mayResume());
+                out.putBoolean(open.mayResume()).putSigned(open.earliestMs()).putSigned(open.latestMs());
             }
             case TakeTime take -> WISH.write(out.putByte(1), take.wish());
             case InSession(Caller caller, Action action) -> {
@@ -86,40 +97,46 @@ final class SessionCalls {
         }
     }
 
-    private static Step readStep(ByteReader in) {
+    private static Step readStep(ByteReader in, Format format) {
         return switch (in.getCount(2)) {
-            case 0 -> new Open(CONNECTION.read(in), in.getBoolean());
+            case 0 ->
+                new Open(
+                        CONNECTION.read(in),
+                        in.getBoolean(),
+                        format.added(in, UNKNOWN_CLOCK),
+                        format.added(in, UNKNOWN_CLOCK));
             case 1 -> new TakeTime(WISH.read(in));
             default ->
                 new InSession(
                         new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint(), in.getSigned()),
-                        readAction(in));
+                        readAction(in, format));
         };
     }
 
     private static void writeAction(ByteWriter out, Action action) {
         switch (action) {
             case Bind bind -> {
-                PACKET.write(out.putByte(0), bind.packet());
+                writePacket(out.putByte(0), bind.packet());
                 WISH.write(out, bind.wish());
                 out.putBoolean(bind.renew());
             }
             case Answer answer -> {
-                PACKET.write(out.putByte(1), answer.packet());
+                writePacket(out.putByte(1), answer.packet());
                 out.putBoolean(answer.releaseFollows()).putBoolean(answer.success());
             }
             case Release release -> out.putByte(2).putVarint(release.packetId()).putVarint(release.throughNumber());
-            case Close close -> out.putByte(3).putVarint(close.answeredThroughNumber());
+            case Close close ->
+                out.putByte(3).putVarint(close.answeredThroughNumber()).putSigned(close.expiryMs());
             case Touch touch -> out.putByte(4).putByte(touch.subscriptions());
         }
     }
 
-    private static Action readAction(ByteReader in) {
+    private static Action readAction(ByteReader in, Format format) {
         return switch (in.getCount(4)) {
-            case 0 -> new Bind(PACKET.read(in), WISH.read(in), in.getBoolean());
-            case 1 -> new Answer(PACKET.read(in), in.getBoolean(), in.getBoolean());
+            case 0 -> new Bind(readPacket(in, format), WISH.read(in), in.getBoolean());
+            case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean());
             case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
-            case 3 -> new Close(in.getVarint());
+            case 3 -> new Close(in.getVarint(), format.added(in, Close.SAME_EXPIRY));
             default -> new Touch(in.getByte());
         };
     }

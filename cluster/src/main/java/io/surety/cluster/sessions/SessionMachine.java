@@ -1,5 +1,8 @@
 package io.surety.cluster.sessions;
 
+import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
+
+import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.Action;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
@@ -23,7 +26,6 @@ import io.surety.consensus.ReplicatedMachine;
 import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -39,10 +41,6 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     /** While there are sessions, the leader commits something this often. */
     static final long SWEEP_PERIOD_MS = 20_000;
 
-    private static final int FORMAT_VERSION = 1;
-    private static final Codec<List<Session>> SESSIONS =
-            new Codec<Session>((out, session) -> session.write(out), Session::read).list();
-
     private final Stamps stamps;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
     private long clockMs;
@@ -54,13 +52,16 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     private long lastTurn;
     private long bytes;
 
+    /** Of the command that is being applied. */
+    private Format rules = Format.CURRENT;
+
     public SessionMachine(int group, int groups) {
         stamps = new Stamps(group, groups);
     }
 
     public static byte[] command(long clusterTimeMs, long maxBytes, List<Step> steps) {
         ByteWriter out = new ByteWriter()
-                .putByte(FORMAT_VERSION)
+                .putByte(Format.CURRENT.version)
                 .putSigned(clusterTimeMs)
                 .putVarint(maxBytes);
         SessionCalls.STEPS.write(out, steps);
@@ -74,10 +75,11 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
 
     @Override
     public List<Reply> apply(long index, byte[] command) {
-        ByteReader in = versioned(command);
+        ByteReader in = new ByteReader(command);
+        rules = Format.read(in);
         long nowMs = in.getSigned();
         long maxBytes = in.getVarint();
-        List<Step> steps = SessionCalls.STEPS.read(in);
+        List<Step> steps = SessionCalls.steps(rules).read(in);
         ageMs += Math.clamp(nowMs - clockMs, 0, 2 * SWEEP_PERIOD_MS);
         clockMs = nowMs;
         if (ageMs - sweptAtMs >= SWEEP_PERIOD_MS) {
@@ -124,9 +126,28 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
                 sessions.put(connection.client(), session);
             }
         } else if (!session.connection.equals(connection)) {
+            if (yields(open, session)) {
+                if (!open.mayResume()) {
+                    session.cleanBefore(ageMs - (clockMs - open.earliestMs()));
+                }
+                return Status.SUPERSEDED;
+            }
             session.passTo(connection, lastTurn, open.mayResume(), ageMs);
         }
+        session.connectedByMs = open.latestMs();
         return new Opened(session.turn, session.resumed, session.subscriptions, session.packetIds(), ageMs);
+    }
+
+    /** Where each message is promised to count once, a doubt about their order is enough. The client connects again. */
+    private boolean yields(Open open, Session session) {
+        long cameMs = session.connection.expiryMs() > 0 ? open.earliestMs() : open.latestMs();
+        boolean clockWentBack = session.connectedByMs > clockMs + MqttSessions.MAX_LEAD_MS;
+        return cameMs != UNKNOWN_CLOCK && cameMs < session.connectedByMs && !clockWentBack;
+    }
+
+    /** Whether a later connection may have delivered the message, and been forgotten since. */
+    private boolean outlivedFence(Packet packet) {
+        return packet.earliestMs() != UNKNOWN_CLOCK && packet.earliestMs() < clockMs - Session.FENCE_MS;
     }
 
     private Reply act(Caller caller, Action action, long maxBytes) {
@@ -134,14 +155,18 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         // A connection can outlive a group that lost all its disks.
         lastTurn = Math.max(lastTurn, caller.turn());
         Session session = sessions.get(connection.client());
-        if (session == null) {
-            if (!(action instanceof Bind)) {
+        if (action instanceof Bind bind && outlivedFence(bind.packet())) {
+            return Status.SUPERSEDED;
+        } else if (session == null) {
+            if (!(action instanceof Bind first)) {
                 return Status.DONE;
-            } else if (bytes >= maxBytes - maxBytes / 4) {
+            }
+            if (bytes >= maxBytes - maxBytes / 4) {
                 // The rest is for the messages of those that have a session.
                 return Status.FULL;
             }
             session = new Session(connection, caller.turn(), ageMs);
+            session.connectedByMs = first.packet().earliestMs();
             sessions.put(connection.client(), session);
         } else if (caller.turn() > session.turn) {
             // It was opened while the client had no session.
@@ -164,7 +189,12 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             }
             case Answer answer -> session.answer(answer);
             case Release release -> session.release(release);
-            case Close close -> session.close(connection.nonce(), close.answeredThroughNumber(), ageMs);
+            case Close close -> {
+                session.close(connection.nonce(), close.answeredThroughNumber(), ageMs);
+                if (close.expiryMs() != Close.SAME_EXPIRY) {
+                    session.changeExpiry(connection.nonce(), close.expiryMs());
+                }
+            }
             case Touch touch -> session.subscriptions = touch.subscriptions();
         }
         return Status.DONE;
@@ -176,7 +206,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         // A client that does not wait for its answers has used the id again, and can only resend the later message.
         boolean overtaken =
                 earlier != null && earlier.nonce == session.connection.nonce() && earlier.number > packet.number();
-        Session.Match match = earlier == null || overtaken ? Session.Match.NEW : session.match(earlier, packet, ageMs);
+        Session.Match match =
+                earlier == null || overtaken ? Session.Match.NEW : session.match(earlier, packet, ageMs, rules);
         Binding binding = earlier != null && match == Session.Match.SAME ? earlier : new Binding(packet.digest());
         if (match == Session.Match.NOT_KNOWN_YET) {
             return Status.AGAIN;
@@ -216,7 +247,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     private @Nullable Stamp stamp(Wish wish, BitSet rows) {
-        OptionalLong timeMs = stamps.take(wish.keys(), wish.wantedMs(), clockMs);
+        OptionalLong timeMs = stamps.take(wish.keys(), wish.wantedMs(), clockMs, rules);
         return timeMs.isPresent() ? new Stamp(wish.streamId(), rows, timeMs.getAsLong()) : null;
     }
 
@@ -226,33 +257,28 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
 
     @Override
     public CompletableFuture<byte[]> snapshot() {
-        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
+        ByteWriter out = new ByteWriter().putByte(Format.CURRENT.version);
         stamps.write(
                 out.putSigned(clockMs).putSigned(ageMs).putSigned(sweptAtMs).putVarint(lastTurn));
-        SESSIONS.write(out, List.copyOf(sessions.values()));
+        sessions(Format.CURRENT).write(out, List.copyOf(sessions.values()));
         return CompletableFuture.completedFuture(out.finish());
     }
 
     @Override
     public void restore(byte[] snapshot) {
-        ByteReader in = versioned(snapshot);
+        ByteReader in = new ByteReader(snapshot);
+        Format format = Format.read(in);
         clockMs = in.getSigned();
         ageMs = in.getSigned();
         sweptAtMs = in.getSigned();
         lastTurn = in.getVarint();
         stamps.read(in);
         sessions.clear();
-        SESSIONS.read(in).forEach(session -> sessions.put(session.connection.client(), session));
+        sessions(format).read(in).forEach(session -> sessions.put(session.connection.client(), session));
         weigh();
     }
 
-    private static ByteReader versioned(byte[] stored) {
-        ByteReader in = new ByteReader(stored);
-        int version = in.getByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedBytesException(
-                    "the MQTT sessions have format version " + version + ", which this release cannot read");
-        }
-        return in;
+    private static Codec<List<Session>> sessions(Format format) {
+        return new Codec<Session>((out, session) -> session.write(out), in -> Session.read(in, format)).list();
     }
 }

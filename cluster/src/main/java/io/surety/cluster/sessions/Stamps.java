@@ -5,6 +5,7 @@ import static io.surety.api.MqttSessions.MAX_LEAD_MS;
 import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class Stamps {
     private SortedMap<Long, Set<Integer>> keysByMs = new TreeMap<>();
     private int keysHeld;
 
+    /** The last of each key's times in {@link #keysByMs}. */
+    private final Map<Integer, Long> latestMsByKey = new HashMap<>();
+
     /** What was given out before this time is forgotten. */
     private long floorMs = Long.MIN_VALUE;
 
@@ -41,20 +45,27 @@ final class Stamps {
     }
 
     /**
-     * Takes this group's first millisecond from the wanted one that is free for all these keys. It may be
+     * Takes this group's first millisecond from the wanted one that follows every time these keys have had. It may be
      * ahead of the clock, and there is none if it would be far ahead.
      */
-    OptionalLong take(List<Integer> keys, long wantedMs, long nowMs) {
+    OptionalLong take(List<Integer> keys, long wantedMs, long nowMs, Format rules) {
         if (keys.isEmpty()) {
             return OptionalLong.of(wantedMs);
-        } else if (floorMs > nowMs + 2 * MAX_LEAD_MS) {
+        } else if ((rules == Format.FIRST || keysByMs.isEmpty() ? floorMs : keysByMs.lastKey())
+                > nowMs + 2 * MAX_LEAD_MS) {
             // The clock has been set back.
             keysByMs.clear();
+            latestMsByKey.clear();
             keysHeld = 0;
             floorMs = Long.MIN_VALUE;
         }
         // The asker's clock may be ahead of the leader's.
         long timeMs = Math.max(Math.min(wantedMs, nowMs + MAX_LEAD_MS / 2), floorMs);
+        if (rules != Format.FIRST) {
+            for (int key : keys) {
+                timeMs = Math.max(timeMs, latestMsByKey.getOrDefault(key, Long.MIN_VALUE) + 1);
+            }
+        }
         timeMs += Math.floorMod(group - timeMs, groups);
         while (keysByMs.containsKey(timeMs) && keys.stream().anyMatch(keysByMs.get(timeMs)::contains)) {
             timeMs += groups;
@@ -65,10 +76,12 @@ final class Stamps {
         Set<Integer> taken = keysByMs.computeIfAbsent(timeMs, _ -> new LinkedHashSet<>());
         for (int key : keys) {
             keysHeld += taken.add(key) ? 1 : 0;
+            latestMsByKey.merge(key, timeMs, Math::max);
         }
         while (keysHeld > MAX_KEYS || (!keysByMs.isEmpty() && keysByMs.firstKey() < nowMs - KEPT_MS)) {
             Map.Entry<Long, Set<Integer>> oldest = keysByMs.pollFirstEntry();
             keysHeld -= oldest.getValue().size();
+            oldest.getValue().forEach(key -> latestMsByKey.remove(key, oldest.getKey()));
             floorMs = oldest.getKey() + 1;
         }
         return OptionalLong.of(timeMs);
@@ -82,5 +95,7 @@ final class Stamps {
         floorMs = in.getSigned();
         keysByMs = KEYS_BY_MS.read(in);
         keysHeld = keysByMs.values().stream().mapToInt(Set::size).sum();
+        latestMsByKey.clear();
+        keysByMs.forEach((timeMs, keys) -> keys.forEach(key -> latestMsByKey.put(key, timeMs)));
     }
 }

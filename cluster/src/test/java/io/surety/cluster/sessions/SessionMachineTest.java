@@ -190,9 +190,9 @@ class SessionMachineTest {
     }
 
     @Test
-    void aMessageThatWaitedKeepsItsPlaceBeforeALaterOne() {
+    void aKeysTimesRiseEvenIfTheNextNodesClockIsBehind() {
         assertThat(times(take(new TakeTime(wish(1, nowMs))))).containsExactly(900_001L);
-        assertThat(times(take(new TakeTime(wish(1, nowMs - 300))))).containsExactly(899_701L);
+        assertThat(times(take(new TakeTime(wish(1, nowMs - 300))))).containsExactly(900_004L);
     }
 
     @Test

@@ -19,8 +19,10 @@ import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
 import io.surety.api.MqttSessions.Touch;
 import io.surety.api.MqttSessions.Wish;
+import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,7 +46,7 @@ final class ClientSession {
     private final Device device;
     private final EventLoop loop;
     private final Connection connection;
-    private final long connectedAtNs = System.nanoTime();
+    private final Arrival connected;
 
     /** The ids that may stand for a message in the session, each with its number on this connection, or 0. */
     private final Map<Integer, Long> numbersById = new HashMap<>();
@@ -55,14 +57,17 @@ final class ClientSession {
     private @Nullable Opened opened;
     private @Nullable Future<?> touching;
     private long unsureFromMs = Caller.SURE;
+    private long lastExpiryMs = Close.SAME_EXPIRY;
     private long sequence;
     private long answeredThrough;
     private int subscriptions;
     private boolean closed;
+    private boolean shutOut;
 
     ClientSession(Publisher publisher, Device device) {
         this.publisher = publisher;
         this.device = device;
+        connected = Arrival.now(publisher.gateway);
         loop = device.channel.eventLoop();
         connection =
                 new Connection(device.name.digest(), ThreadLocalRandom.current().nextLong(), device.sessionExpiryMs);
@@ -74,6 +79,8 @@ final class ClientSession {
      */
     CompletableFuture<@Nullable Opened> begin() {
         if (device.isFleeting() && !publisher.anyMappingStamps()) {
+            // A mapping that has gone may have left it a session.
+            var _ = oweCleanStart();
             return CompletableFuture.completedFuture(null);
         }
         ready = insist(OPEN_PATIENCE, this::openIfUsed);
@@ -82,9 +89,23 @@ final class ClientSession {
             return begun;
         }
         // It may never need a time, so it does not depend on the sessions.
-        CompletableFuture<@Nullable Opened> soon = begun.exceptionally(_ -> null);
-        var _ = loop.schedule(() -> soon.complete(null), FLEETING_PATIENCE_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture<@Nullable Opened> soon = begun.copy();
+        Runnable goWithout = () -> {
+            if (!soon.isDone() && oweCleanStart()) {
+                soon.complete(null);
+            }
+        };
+        var _ = loop.schedule(goWithout, FLEETING_PATIENCE_MS, TimeUnit.MILLISECONDS);
         return soon;
+    }
+
+    private boolean oweCleanStart() {
+        return publisher.endings.owe(connection.client(), opening(false), loop);
+    }
+
+    private Open opening(boolean mayResume) {
+        StreamsView then = connected.streams();
+        return new Open(connection, mayResume, then.clusterTimeBeforePauseMs(), then.clusterTimeMs());
     }
 
     /** Sessions stay in use once their mappings have gone, or they would miss releases, and a mapping may come back. */
@@ -104,11 +125,13 @@ final class ClientSession {
     }
 
     private CompletableFuture<Reply> open(boolean mayResume) {
-        return take(new Open(connection, mayResume)).thenApply(reply -> {
+        publisher.endings.hurry(connection.client(), loop);
+        return take(opening(mayResume)).thenApply(reply -> {
+            shutOut = Status.SUPERSEDED.equals(reply);
             if (reply instanceof Opened session) {
                 opened = session;
                 if (!device.awaitsWelcome()) {
-                    unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - connectedAtNs);
+                    unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(connected.waitedNs());
                 }
                 session.packetIds().forEach(id -> numbersById.putIfAbsent(id, 0L));
                 if (connection.expiryMs() > 0 && !closed) {
@@ -174,10 +197,20 @@ final class ClientSession {
                 }));
     }
 
+    /** Takes effect with {@link #close}. */
+    void expireAfter(long expiryMs) {
+        lastExpiryMs = expiryMs;
+    }
+
     /** Called once no more answers can be sent. */
     void close() {
         if (!closed && opened != null && (connection.expiryMs() > 0 || !numbersById.isEmpty())) {
-            var _ = insist(Visit.PATIENCE, () -> act(new Close(answeredThrough)));
+            Step last = stepOf(opened, new Close(answeredThrough, lastExpiryMs));
+            var _ = insist(Visit.PATIENCE, () -> take(last)).whenComplete((_, thrown) -> {
+                if (thrown != null && lastExpiryMs != Close.SAME_EXPIRY) {
+                    var _ = publisher.endings.owe(connection.client(), last, loop);
+                }
+            });
         }
         closed = true;
         if (touching != null) {
@@ -211,10 +244,17 @@ final class ClientSession {
     }
 
     private CompletableFuture<Reply> act(Action action) {
+        if (shutOut) {
+            return CompletableFuture.completedFuture(Status.SUPERSEDED);
+        }
         return opened == null
                 ? CompletableFuture.failedFuture(
                         SuretyException.unavailable("the client's session could not be opened"))
-                : take(new InSession(new Caller(connection, opened.turn(), ++sequence, unsureFromMs), action));
+                : take(stepOf(opened, action));
+    }
+
+    private Step stepOf(Opened session, Action action) {
+        return new InSession(new Caller(connection, session.turn(), ++sequence, unsureFromMs), action);
     }
 
     private CompletableFuture<Reply> take(Step step) {

@@ -95,9 +95,13 @@ final class Device {
         wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
         cleanStart = connect.variableHeader().isCleanSession();
-        sessionExpiryMs = version5 || cleanStart
-                ? Math.min(1000 * number(asked, MqttProperties.SESSION_EXPIRY_INTERVAL, 0), MqttSessions.MAX_EXPIRY_MS)
-                : MqttSessions.MAX_EXPIRY_MS;
+        sessionExpiryMs = version5 || cleanStart ? sessionExpiryMs(asked, 0) : MqttSessions.MAX_EXPIRY_MS;
+    }
+
+    static long sessionExpiryMs(MqttProperties asked, long absentMs) {
+        return Math.min(
+                1000 * number(asked, MqttProperties.SESSION_EXPIRY_INTERVAL, absentMs / 1000),
+                MqttSessions.MAX_EXPIRY_MS);
     }
 
     /** Whether it wants neither an earlier session, nor this one to last. */

@@ -32,6 +32,11 @@ final class Envelope {
         return (envelope & DUP) != 0;
     }
 
+    /** At QoS 2 an id stands for one message until its PUBREL, whatever the DUP flag says. */
+    static boolean mayRepeat(long envelope) {
+        return packetId(envelope) != 0 && (repeated(envelope) || qos(envelope) == MqttQoS.EXACTLY_ONCE);
+    }
+
     static int packetId(long envelope) {
         return (char) (envelope >> ID_SHIFT);
     }

@@ -9,6 +9,7 @@ import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -56,10 +57,15 @@ final class Inbox {
     /** Complete once the message is saved or alone, for those that a resend waits on. */
     private @Nullable Map<Long, CompletableFuture<Void>> awaited;
 
+    /** By the number of a message, how many PUBRELs for its id came behind it. */
+    private final Map<Long, Integer> releasesBehind = new HashMap<>();
+
     /** Why the connection will end once the earlier messages are answered, if it will. */
     private @Nullable SuretyException ending;
 
-    private boolean resendAsked;
+    /** The ids of the messages that were left with no answer, to be sent again. */
+    private final BitSet unacknowledged = new BitSet(0);
+
     private long published;
     private long judged;
     private long answered;
@@ -91,7 +97,7 @@ final class Inbox {
         long number = ++published;
         envelopes[slot(number)] = envelope;
         desk.turns.take(heldBytes(envelope));
-        long earlier = Envelope.repeated(envelope) ? lastWithIdOf(number) : answered;
+        long earlier = Envelope.mayRepeat(envelope) ? lastWithId(Envelope.packetId(envelope), number - 1) : answered;
         boolean ordinary = ending == null
                 && earlier == answered
                 && client.role != Role.READ
@@ -118,10 +124,9 @@ final class Inbox {
                 + (long) HELD_PER_BYTE * Math.min(Envelope.packetBytes(envelope), Device.MAX_PACKET_BYTES);
     }
 
-    /** The last message in hand before this one that has its packet id, or else {@link #answered}. */
-    private long lastWithIdOf(long number) {
-        int packetId = Envelope.packetId(envelopes[slot(number)]);
-        long earlier = packetId == 0 ? answered : number - 1;
+    /** The last message in hand up to a number that has this packet id, or else {@link #answered}. */
+    private long lastWithId(int packetId, long throughNumber) {
+        long earlier = throughNumber;
         while (earlier > answered && Envelope.packetId(envelopes[slot(earlier)]) != packetId) {
             earlier--;
         }
@@ -144,8 +149,9 @@ final class Inbox {
                 new Message(topic, payload, Envelope.packetBytes(envelope)),
                 packetId,
                 number,
-                packetId != 0 && Envelope.repeated(envelope));
-        Unanswered first = publication.repeated ? firstSendOf(publication) : null;
+                packetId != 0 && Envelope.repeated(envelope),
+                arrival.streams().clusterTimeBeforePauseMs());
+        Unanswered first = Envelope.mayRepeat(envelope) ? firstSendOf(publication) : null;
         CompletableFuture<Outcome> outcome = first != null
                 ? first.outcome()
                 : new Outcomes(port, client, ending)
@@ -187,9 +193,23 @@ final class Inbox {
         }
     }
 
-    /** Answers a PUBREL. The client may then use the id again, so the session must have let go of it first. */
+    /** Takes a PUBREL in its turn. A resend that it overtook would count again, or take the id back. */
     void release(int packetId) {
         owedCompletions++;
+        long resend = lastWithId(packetId, published);
+        if (resend == answered) {
+            complete(packetId);
+        } else {
+            releasesBehind.merge(resend, 1, Integer::sum);
+        }
+    }
+
+    /** The client may use the id again after the PUBCOMP, so the session must have let go of it first. */
+    private void complete(int packetId) {
+        if (unacknowledged.get(packetId)) {
+            // The session still holds the id for that message.
+            connection.end(Disconnect.SERVER_BUSY, "");
+        }
         var _ = session.release(packetId).whenComplete((_, thrown) -> {
             owedCompletions--;
             if (thrown == null) {
@@ -208,9 +228,20 @@ final class Inbox {
         }
         while (answered < judged && (answerIfSaved(answered + 1) || answerIfPrepared(answered + 1))) {
             desk.turns.release(heldBytes(envelopes[slot(++answered)]));
+            if (!releasesBehind.isEmpty()) {
+                completeThoseBehind(answered);
+            }
         }
         client.sendAnswers(desk);
         connection.resume();
+    }
+
+    private void completeThoseBehind(long number) {
+        int packetId = Envelope.packetId(envelopes[slot(number)]);
+        for (int left = Objects.requireNonNullElse(releasesBehind.remove(number), 0); left > 0; left--) {
+            client.sendAnswers(desk);
+            complete(packetId);
+        }
     }
 
     private boolean prepareIfDone(long number) {
@@ -291,8 +322,14 @@ final class Inbox {
             }
         } else if (first != null && first.forbidden()) {
             connection.end(Disconnect.NOT_AUTHORIZED, first.reason());
-        } else if (acknowledged && !resendAsked) {
-            resendAsked = true;
+        } else if (acknowledged) {
+            askForResend();
+            unacknowledged.set(publication.packetId);
+        }
+    }
+
+    private void askForResend() {
+        if (unacknowledged.isEmpty()) {
             long delayMs = ThreadLocalRandom.current().nextLong(LEAST_RESEND_MS, 2 * LEAST_RESEND_MS);
             var _ = client.channel
                     .eventLoop()

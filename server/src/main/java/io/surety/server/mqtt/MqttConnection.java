@@ -21,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
@@ -192,10 +193,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                     case PINGREQ -> client.send(MqttMessage.PINGRESP);
                     case PUBREL ->
                         current.inbox.release(((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
-                    case DISCONNECT -> {
-                        ended = true;
-                        var _ = channel.close();
-                    }
+                    case DISCONNECT -> leave(current, message);
                     default ->
                         end(
                                 Disconnect.PROTOCOL_ERROR,
@@ -203,6 +201,21 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 }
             }
         }
+    }
+
+    private void leave(Session current, MqttMessage disconnect) {
+        long agreedMs = current.device.sessionExpiryMs;
+        long expiryMs = disconnect.variableHeader() instanceof MqttReasonCodeAndPropertiesVariableHeader header
+                ? Device.sessionExpiryMs(header.properties(), agreedMs)
+                : agreedMs;
+        if (agreedMs == 0 && expiryMs != 0) {
+            end(Disconnect.PROTOCOL_ERROR, "a session that was to end with its connection cannot be prolonged");
+            return;
+        } else if (expiryMs != agreedMs) {
+            current.stored.expireAfter(expiryMs);
+        }
+        ended = true;
+        var _ = channel.close();
     }
 
     boolean isVersion5() {

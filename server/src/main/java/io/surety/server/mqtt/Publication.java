@@ -19,9 +19,11 @@ final class Publication {
     /** Whether a row of it is saved under a time that it was given. */
     boolean savedByStamp;
 
+    private final long earliestMs;
     private @Nullable Packet packet;
 
-    Publication(Message message, int packetId, long number, boolean repeated) {
+    Publication(Message message, int packetId, long number, boolean repeated, long earliestMs) {
+        this.earliestMs = earliestMs;
         this.message = message;
         this.packetId = packetId;
         this.number = number;
@@ -29,13 +31,13 @@ final class Publication {
     }
 
     boolean repeats(Publication earlier) {
-        return repeated && packetId == earlier.packetId && message.digest() == earlier.message.digest();
+        return packetId == earlier.packetId && message.digest() == earlier.message.digest();
     }
 
     /** As it is to be known to the session. */
     Packet enter() {
         if (packet == null) {
-            packet = new Packet(packetId, number, message.digest(), repeated);
+            packet = new Packet(packetId, number, message.digest(), repeated, earliestMs);
         }
         return packet;
     }

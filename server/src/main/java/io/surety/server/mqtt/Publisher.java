@@ -15,11 +15,13 @@ final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
     final SessionGroups sessions;
+    final OwedEndings endings;
     final Merger merger;
     private volatile Topics topics;
 
     Publisher(Gateway gateway, Merger merger) {
         this.sessions = new SessionGroups(gateway.sessions());
+        this.endings = new OwedEndings(sessions);
         this.gateway = gateway;
         this.merger = merger;
         this.currentStreams = new CurrentStreams(gateway);

@@ -1,0 +1,32 @@
+package io.surety.cluster.sessions;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.MalformedBytesException;
+
+/** The versions of commands and snapshots. A command is applied by the rules of its own, since its replies were acted on. */
+enum Format {
+    FIRST(1),
+    CURRENT(2);
+
+    final int version;
+
+    Format(int version) {
+        this.version = version;
+    }
+
+    static Format read(ByteReader in) {
+        int version = in.getByte();
+        for (Format format : values()) {
+            if (format.version == version) {
+                return format;
+            }
+        }
+        throw new MalformedBytesException(
+                "the MQTT sessions have format version " + version + ", which this release cannot read");
+    }
+
+    /** Reads a number that the first format lacks. */
+    long added(ByteReader in, long absent) {
+        return this == FIRST ? absent : in.getSigned();
+    }
+}
