@@ -165,6 +165,12 @@ public record ClusterStatus(
                     name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId, inputs);
         }
 
+        /** As it is while it can get no further without something. A state that says worse is kept. */
+        public TaskStatus heldUpBy(String what) {
+            String worst = state.equals("running") ? "waiting" : state;
+            return new TaskStatus(name, worst, cause, first, newest, lagSeconds, what, recent, results, id, inputs);
+        }
+
         public TaskStatus withInputs(List<Input> tree) {
             return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, results, id, tree);
         }

@@ -25,6 +25,7 @@ import io.surety.control.history.Witness;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.host.Guards;
+import io.surety.dataflow.host.Lacks;
 import io.surety.dataflow.host.OperatorHeap;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.LoadMeter;
@@ -92,7 +93,8 @@ final class Member {
                 new LoadMeter(platform, pace),
                 new PartitionHeap(links, control),
                 new OperatorHeap(platform),
-                new Guards(platform));
+                new Guards(platform),
+                new Lacks());
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
         this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
@@ -104,6 +106,7 @@ final class Member {
                     warm,
                     control.joining()::noted,
                     services.guards().causes(),
+                    services.lacks().byOwner(),
                     replicas.health().load(controlReplica),
                     // A child takes over only once its feeds are forced nearly as far as its parent's.
                     () -> feeds.secure(control.map().streams().stream()

@@ -27,6 +27,9 @@ import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.gateway.WebhookRequests;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.removal.MapFile;
+import io.surety.dataflow.feed.FullDisk;
 import io.surety.dataflow.load.BatchQueue;
 import io.surety.mesh.Async;
 import io.surety.mesh.Formation;
@@ -73,6 +76,11 @@ public final class Node implements Gateway {
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash, with or without {@link #leave}. */
     public static Node start(Platform platform, NodeSettings settings) {
+        ControlState last = FullDisk.isFull(platform.disk()) ? new MapFile(platform).state() : null;
+        if (last != null) {
+            FullDisk.makeRoom(
+                    platform.disk(), settings.address().id(), last.map().feeds(), last.map()::replicasOf);
+        }
         Node node = new Node(platform, settings);
         node.staging.whenFormed(node::becomeMember);
         node.loop.execute(node.formation::start);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param warm whether it has compiled its code and loaded its windows since it started
  * @param stopped the exceptions that have stopped work there, by the id of its task or counts
+ * @param lacks what work there waits for, by the id of its task, counts, vertex or stream
  * @param holdings null if it could not force its feeds in time
  */
 public record NodeReport(
@@ -31,6 +32,7 @@ public record NodeReport(
         NodeSize size,
         long diskFreeBytes,
         SortedMap<Long, String> stopped,
+        SortedMap<Long, String> lacks,
         NodeLoad load,
         @Nullable List<Holding> holdings) {
     public static final long PATIENCE_MS = 3_000;
@@ -40,7 +42,7 @@ public record NodeReport(
                     .putVarint((long) size.cores())
                     .putBytes(size.affinity().toByteArray()),
             in -> new NodeSize(in.getVarint(), in.getCount(Integer.MAX_VALUE), BitSet.valueOf(in.getBytes())));
-    private static final Codec<SortedMap<Long, String>> STOPPED = Codec.LONG.mapTo(Codec.STRING);
+    private static final Codec<SortedMap<Long, String>> CAUSES = Codec.LONG.mapTo(Codec.STRING);
     private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
                     (out, holding) -> holding.feed()
                             .write(out)
@@ -59,7 +61,8 @@ public record NodeReport(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
                         SIZE.write(out.putBoolean(report.warm), report.size);
-                        STOPPED.write(out.putVarint(report.diskFreeBytes), report.stopped);
+                        CAUSES.write(out.putVarint(report.diskFreeBytes), report.stopped);
+                        CAUSES.write(out, report.lacks);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -70,7 +73,8 @@ public record NodeReport(
                             in.getBoolean(),
                             SIZE.read(in),
                             in.getVarint(),
-                            STOPPED.read(in),
+                            CAUSES.read(in),
+                            CAUSES.read(in),
                             NodeLoad.CODEC.read(in),
                             in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
@@ -81,6 +85,7 @@ public record NodeReport(
             boolean warm,
             Supplier<CompletableFuture<Boolean>> resumptionIsNoted,
             SortedMap<Long, String> stopped,
+            SortedMap<Long, String> lacks,
             CompletableFuture<NodeLoad> load,
             Supplier<CompletableFuture<List<Holding>>> secureFeeds) {
         Loop loop = platform.mainLoop();
@@ -91,12 +96,14 @@ public record NodeReport(
                 measured -> Async.map(
                         loop,
                         Async.then(loop, resumptionIsNoted.get(), _ -> secureFeeds.get()),
-                        held -> new NodeReport(run, warm, NodeSize.of(platform), freeBytes, stopped, measured, held)));
+                        held -> new NodeReport(
+                                run, warm, NodeSize.of(platform), freeBytes, stopped, lacks, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(
                 loop,
                 load,
                 measured -> Async.orElse(
-                        inTime, new NodeReport(run, warm, NodeSize.of(platform), freeBytes, stopped, measured, null)));
+                        inTime,
+                        new NodeReport(run, warm, NodeSize.of(platform), freeBytes, stopped, lacks, measured, null)));
     }
 }

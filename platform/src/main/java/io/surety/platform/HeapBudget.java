@@ -36,6 +36,8 @@ public final class HeapBudget {
     public enum Use {
         /** Partitions' keys, open seconds and cached blocks. */
         READINGS(0.35),
+        /** The same of derived streams, which are there for tasks, but cannot be dropped as their state can. */
+        DERIVED(0.1),
         /** Replication logs. */
         LOGS(0.1),
         /** Clients' requests and their replies. */
@@ -87,6 +89,22 @@ public final class HeapBudget {
         long free = share(ADMITS) - usedBytes() - Math.max(0, share(LEFT_FOR_CLAIMS) - claimed);
         long guaranteed = Math.max(share(use.guaranteed), use == Use.READINGS ? keptForReadings : 0);
         return Math.max(0, Math.max(free, guaranteed - usedBytes(use)));
+    }
+
+    /**
+     * How much more the derived streams of some priority may take. They leave readings their share, and higher priorities
+     * what those hold. Other claims make way, as they would for the task's own state.
+     */
+    public synchronized long roomForDerived(int priority) {
+        long stronger = claims.stream()
+                .filter(claim -> claim.use == Use.TASKS && claim.priority > priority)
+                .mapToLong(claim -> claim.bytes)
+                .sum();
+        long ingest = Math.max(usedBytes(Use.READINGS), share(Use.READINGS.guaranteed))
+                + usedBytes(Use.LOGS)
+                + usedBytes(Use.REQUESTS);
+        long most = Math.max(share(Use.DERIVED.guaranteed), share(ADMITS) - ingest - stronger);
+        return Math.max(0, most - usedBytes(Use.DERIVED));
     }
 
     /**

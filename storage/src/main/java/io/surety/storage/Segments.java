@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -60,6 +61,16 @@ final class Segments {
             files.close();
             throw e;
         }
+    }
+
+    /** The paths of a log's files, by their numbers. */
+    static SortedMap<Long, String> pathsIn(Disk disk, String directory) {
+        SortedMap<Long, String> paths = new TreeMap<>();
+        disk.list(directory).stream()
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .forEach(name -> paths.put(Long.valueOf(name.group(1)), directory + "/" + name.group()));
+        return paths;
     }
 
     private List<Found> inspect(List<String> names) {

@@ -8,6 +8,7 @@ import io.surety.storage.Coverage.Extent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -267,6 +268,11 @@ public final class SlideLog implements AutoCloseable {
 
     public long diskBytes() {
         return segments.diskBytes();
+    }
+
+    /** The paths of the files of a log that is not open, by their numbers. One that is deleted leaves a hole. */
+    public static SortedMap<Long, String> filesIn(Disk disk, String directory) {
+        return Segments.pathsIn(disk, directory);
     }
 
     @Override

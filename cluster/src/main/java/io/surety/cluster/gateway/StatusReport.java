@@ -7,6 +7,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Seconds;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class StatusReport {
     private static final int MAX_REASONS = 20;
     private static final long REPORT_PATIENCE_MS = 500;
+
+    private static final Pattern INNER_NAME = Pattern.compile("\\$\\w+");
 
     private StatusReport() {}
 
@@ -87,7 +92,10 @@ public final class StatusReport {
                             self,
                             reasons.isEmpty(),
                             shortages.containsAll(reasons),
-                            reasons.stream().limit(MAX_REASONS).toList(),
+                            reasons.stream()
+                                    .limit(MAX_REASONS)
+                                    .map(reason -> withOwners(reason, state.map()))
+                                    .toList(),
                             Long.toHexString(identity.clusterId()),
                             identity.singleMachine(),
                             state.map().redundancy().survive(),
@@ -125,6 +133,15 @@ public final class StatusReport {
                             state.map().decisions(),
                             links.platform().disk().freeBytes());
                 }));
+    }
+
+    /** An inner step's name is of no use to someone who looks for a task to delete. */
+    private static String withOwners(String reason, ClusterMap map) {
+        return INNER_NAME.matcher(reason).replaceAll(name -> {
+            List<String> owners = new Graph(map).ownersOf(name.group());
+            return Matcher.quoteReplacement(
+                    owners.isEmpty() ? name.group() : String.join(", ", owners) + " (step " + name.group() + ")");
+        });
     }
 
     private static List<ClusterStatus.NodeStatus> nodes(

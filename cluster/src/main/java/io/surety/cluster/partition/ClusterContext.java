@@ -8,6 +8,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.load.BatchQueue;
@@ -54,6 +55,7 @@ final class ClusterContext implements PartitionContext {
     private List<String> hosts = List.of();
     private long holdSlides;
     private int bytesPerKey;
+    private int priority;
     private boolean toldOfHold;
     private long nextNoticeMs = Long.MIN_VALUE;
 
@@ -219,6 +221,13 @@ final class ClusterContext implements PartitionContext {
         heap.hold(new PartitionHeap.Amount(bytes, (long) keys * bytesPerKey));
     }
 
+    /** For a derived stream: a node that has no room for so much more of it, or null. */
+    @Nullable
+    String hostWithoutRoom(long moreBytes) {
+        followMap();
+        return heap.hostWithoutRoom(hosts, moreBytes, priority);
+    }
+
     long keyBytes() {
         return heap.held().keyBytes();
     }
@@ -249,6 +258,10 @@ final class ClusterContext implements PartitionContext {
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
                 .toList();
         bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);
+        priority = map.tasksOf(stream.id()).stream()
+                .mapToInt(TaskEntry::priority)
+                .max()
+                .orElse(0);
         // A replica whose operators lag, or start from a checkpoint, holds blocks past the floor, whose key ids should
         // still be good. Half a window behind, it does better to start afresh.
         long longestWindow =

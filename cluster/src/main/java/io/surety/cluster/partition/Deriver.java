@@ -3,12 +3,11 @@ package io.surety.cluster.partition;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.dataflow.host.Inlet;
+import io.surety.dataflow.host.Lacks;
 import io.surety.dataflow.host.PulledInlet;
-import io.surety.dataflow.load.DiskWatch;
 import io.surety.ingest.Extract;
 import io.surety.ingest.replica.Partition;
 import io.surety.mesh.Async;
-import io.surety.mesh.Links;
 import io.surety.mesh.Nudge;
 import io.surety.operators.graph.Delivery;
 import io.surety.operators.graph.Parcel;
@@ -27,9 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deriver {
     private static final long RETRY_MS = 25;
+    private static final long ROOM_RETRY_MS = 500;
     private static final int ENTRY_BYTES = 1 << 20;
 
-    private final Links links;
+    private final DerivedRoom room;
+    private final Lacks.Note lack;
     private final Loop loop;
     private final Partition partition;
     private final Nudge work;
@@ -49,9 +50,12 @@ final class Deriver {
             Partition partition,
             PartitionEntry entry,
             String vertex,
-            LongSupplier floor) {
+            LongSupplier floor,
+            DerivedRoom room,
+            Lacks.Note lack) {
         this.floor = floor;
-        this.links = services.links();
+        this.room = room;
+        this.lack = lack;
         this.loop = loop;
         this.partition = partition;
         this.parentsThrough = entry.after();
@@ -73,12 +77,14 @@ final class Deriver {
     void stop() {
         work.stop();
         inlet.close();
+        lack.set(null);
     }
 
     private void logNext() {
         long closed = partition.closedThrough();
         if (!partition.group().leads() || closed < parentsThrough || closed >= partition.ownsThrough()) {
             inlet.close();
+            lack.set(null);
             return;
         }
         Delivery pulled = logging ? null : slidesPast(closed);
@@ -92,10 +98,16 @@ final class Deriver {
             logging = false;
             wake();
         };
-        CompletableFuture<?> logged = Async.call(loop, () -> {
-            DiskWatch.requireOwnRoom(links);
-            return partition.takeIn(next);
-        });
+        lack.set(room.lackFor(next));
+        if (lack.isSet()) {
+            if (room.canFreeKeys()) {
+                loop.when(partition.sync(), _ -> {}, Async::expected);
+            }
+            loop.schedule(ROOM_RETRY_MS, done);
+            return;
+        }
+        room.logged(next);
+        CompletableFuture<?> logged = Async.call(loop, () -> partition.takeIn(next));
         Async.when(loop, logged, _ -> done.run(), _ -> loop.schedule(RETRY_MS, done));
     }
 

@@ -9,6 +9,8 @@ import io.surety.operators.graph.Start;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.Edge;
+import io.surety.query.graph.FlatRows;
+import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Routing;
 import io.surety.storage.Span;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param neighbours the other vertices at this replica, by id
  */
 record Inlets(NodeServices services, Loop loop, int partition, LongFunction<VertexPart> neighbours) {
-    Inlet open(Edge edge, Start start, Runnable onInput) {
+    Inlet open(OperatorSpec spec, Edge edge, Start start, Runnable onInput) {
         return switch (edge.from().kind()) {
             case VERTEX -> new PulledInlet(loop, fromVertex(edge, start.keys()), onInput);
             case TABLE ->
@@ -33,9 +35,11 @@ record Inlets(NodeServices services, Loop loop, int partition, LongFunction<Vert
                                 loop,
                                 edge.from().name(),
                                 edge.routing() == Routing.BROADCAST ? HashRange.ALL : start.keys(),
-                                start.position()),
+                                column -> !(spec instanceof OperatorSpec.TableJoin join)
+                                        || join.tableColumns().contains(FlatRows.valueOf(column)),
+                                start),
                         onInput);
-            case TASK -> new TaskInlet(services, loop, edge.from().name(), start.keys(), onInput);
+            case TASK -> new TaskInlet(services, loop, edge.from().name(), start.keys(), start.grant(), onInput);
             case STREAM, GLOBALS, ROWS, COUNTS -> throw cannotPull(edge);
         };
     }

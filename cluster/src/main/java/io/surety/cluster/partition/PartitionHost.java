@@ -77,7 +77,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         this.context = new ClusterContext(
                 links,
-                services.partitionHeap().new Account(),
+                services.partitionHeap().new Account(stream.derived()),
                 services.control().state(),
                 stream,
                 index,
@@ -107,7 +107,15 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         StreamDefinition.Derivation derivation = stream.definition().derivation();
         this.deriver = derivation == null
                 ? null
-                : new Deriver(services, loop, partition, entry, derivation.vertex(), context::blocksFloor);
+                : new Deriver(
+                        services,
+                        loop,
+                        partition,
+                        entry,
+                        derivation.vertex(),
+                        context::blocksFloor,
+                        new DerivedRoom(links, partition, context, operators::areAllShortOfHeap),
+                        services.lacks().note(stream.id()));
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serveDirectly(

@@ -72,6 +72,10 @@ final class PartitionOperators {
                 tasks.values().stream().map(TaskPart::part));
     }
 
+    boolean areAllShortOfHeap() {
+        return !tasks.isEmpty() && parts().allMatch(part -> part.shortage() != null);
+    }
+
     TaskPart task(long id) {
         return known(tasks, "task ", id);
     }

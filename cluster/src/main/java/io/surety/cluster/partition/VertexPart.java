@@ -50,7 +50,8 @@ final class VertexPart {
         Wiring wiring = new Wiring(
                 start -> OperatorTypes.start(vertex.spec(), start),
                 ofBlocks,
-                (edge, start, onInput) -> inlets.open(vertex.inputs().get(edge), start, onInput));
+                (edge, start, onInput) ->
+                        inlets.open(vertex.spec(), vertex.inputs().get(edge), start, onInput));
         Job job = new Job(placed.id(), "the rows of " + vertex.name(), entry.keys(), placed.startAt(entry));
         this.part = new FeedPart(
                 services.hosting(),

@@ -7,10 +7,12 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.dataflow.host.Inlet;
 import io.surety.operators.graph.Delivery;
+import io.surety.operators.graph.Grant;
 import io.surety.operators.graph.Parcel;
+import io.surety.operators.keyed.OutOfRoomException;
+import io.surety.operators.stage.Row;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
-import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +24,23 @@ import org.jspecify.annotations.Nullable;
 public final class TaskInlet implements Inlet {
     private static final long RETRY_MS = 100;
 
+    /** A column's value and its flag, and the value again in the buffers that encode it. */
+    private static final int BYTES_PER_CELL = (2 + Parcel.COPIES) * Long.BYTES;
+
     private final NodeServices services;
     private final Loop loop;
 
     /** Null if it has been deleted, as its reader then has too. */
     private final @Nullable TaskEntry task;
 
+    private final Grant grant;
     private final Runnable onInput;
     private @Nullable ResultAssembler assembler;
     private @Nullable Delivery made;
     private boolean retrying;
 
-    public TaskInlet(NodeServices services, Loop loop, String name, HashRange keys, Runnable onInput) {
+    public TaskInlet(NodeServices services, Loop loop, String name, HashRange keys, Grant grant, Runnable onInput) {
+        this.grant = grant;
         this.services = services;
         this.loop = loop;
         this.task = services.control()
@@ -49,6 +56,7 @@ public final class TaskInlet implements Inlet {
                     task,
                     shared ? keys : HashRange.ALL,
                     task.plan().keyed() != null);
+            assembler.view().growOnlyIf(this::mayGrowBy);
         }
     }
 
@@ -74,7 +82,16 @@ public final class TaskInlet implements Inlet {
 
     @Override
     public long heapBytes() {
-        return assembler == null ? 0 : assembler.heapBytes();
+        return (assembler == null ? 0 : assembler.heapBytes())
+                + (made == null
+                        ? 0
+                        : made.pieces().stream()
+                                .mapToLong(piece -> piece.value().length)
+                                .sum());
+    }
+
+    private boolean mayGrowBy(long bytes) {
+        return grant.hold(heapBytes() + bytes);
     }
 
     @Override
@@ -101,13 +118,19 @@ public final class TaskInlet implements Inlet {
         }
     }
 
-    private static Delivery make(ResultAssembler from, long windowEnd) {
-        ReadingBatch rows = from.publish(windowEnd) == null ? from.view().asReadings(windowEnd) : null;
-        if (rows == null || rows.size() == 0) {
+    private Delivery make(ResultAssembler from, long windowEnd) {
+        List<Row> rows = from.publish(windowEnd) == null ? from.view().settledRows() : null;
+        if (rows == null || rows.isEmpty()) {
             return new Delivery(
                     windowEnd - 1, rows == null ? windowEnd : Math.max(windowEnd, from.nextChange() - 1), List.of());
         }
-        return new Delivery(
-                windowEnd - 1, windowEnd, List.of(new Delivery.Piece(windowEnd, 0, Parcel.encode(List.of(rows)))));
+        long bytesPerRow = (rows.getFirst().width() + 1L) * BYTES_PER_CELL;
+        byte[] parcel = Parcel.encode(rows.size(), (first, end, writtenBytes) -> {
+            if (!mayGrowBy((end - first) * bytesPerRow + (long) Parcel.COPIES * writtenBytes)) {
+                throw new OutOfRoomException();
+            }
+            return from.view().asReadings(rows.subList(first, end), windowEnd);
+        });
+        return new Delivery(windowEnd - 1, windowEnd, List.of(new Delivery.Piece(windowEnd, 0, parcel)));
     }
 }

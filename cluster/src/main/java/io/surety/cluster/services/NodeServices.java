@@ -4,6 +4,7 @@ import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedStore;
 import io.surety.dataflow.host.Guards;
 import io.surety.dataflow.host.Hosting;
+import io.surety.dataflow.host.Lacks;
 import io.surety.dataflow.host.OperatorHeap;
 import io.surety.dataflow.load.BackgroundPace;
 import io.surety.dataflow.load.LoadMeter;
@@ -19,8 +20,9 @@ public record NodeServices(
         LoadMeter meter,
         PartitionHeap partitionHeap,
         OperatorHeap operatorHeap,
-        Guards guards) {
+        Guards guards,
+        Lacks lacks) {
     public Hosting hosting() {
-        return new Hosting(links, feeds, control, operatorHeap, guards);
+        return new Hosting(links, feeds, control, operatorHeap, guards, lacks);
     }
 }

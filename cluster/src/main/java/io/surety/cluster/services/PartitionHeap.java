@@ -73,8 +73,8 @@ public final class PartitionHeap {
         }
     }
 
-    /** What a node has left for its partitions, and what each may hold regardless. */
-    record Spare(Amount free, long floorBytes) {}
+    /** What a node has left for senders' partitions and for derived ones, and what each may hold regardless. */
+    record Spare(Amount free, long derivedBytes, long floorBytes) {}
 
     record Warning(String node, Spare spare) {}
 
@@ -89,6 +89,9 @@ public final class PartitionHeap {
     private final Map<String, Heard> spillRequests = new ConcurrentHashMap<>();
     private volatile long wantsSpillsUntilMs = Long.MIN_VALUE;
     private long peakBytes;
+
+    /** What the strongest derived stream had left at the last tick. */
+    private volatile long derivedBytes;
 
     /** Called on the main loop. */
     public PartitionHeap(Links links, ControlView control) {
@@ -112,9 +115,12 @@ public final class PartitionHeap {
 
     /** One replica's account, used on its loop. */
     public final class Account {
+        private final boolean derived;
         private Amount held = Amount.NONE;
 
-        public Account() {
+        /** A derived stream takes nothing from what senders are sure of, in heap or in keys. */
+        public Account(boolean derived) {
+            this.derived = derived;
             accounts.incrementAndGet();
         }
 
@@ -128,8 +134,8 @@ public final class PartitionHeap {
         }
 
         public void hold(Amount amount) {
-            budget.charge(HeapBudget.Use.READINGS, amount.bytes - held.bytes);
-            keyBytes.addAndGet(amount.keyBytes - held.keyBytes);
+            budget.charge(derived ? HeapBudget.Use.DERIVED : HeapBudget.Use.READINGS, amount.bytes - held.bytes);
+            keyBytes.addAndGet(derived ? 0 : amount.keyBytes - held.keyBytes);
             held = amount;
         }
 
@@ -144,6 +150,24 @@ public final class PartitionHeap {
                 }
             }
             return most;
+        }
+
+        /** One of a derived partition's nodes on which it may not grow by so much, or null. */
+        public @Nullable String hostWithoutRoom(Collection<String> hosts, long moreBytes, int priority) {
+            if (!fits(moreBytes, budget.roomForDerived(priority), floorBytes())) {
+                return links.self();
+            }
+            for (String host : hosts) {
+                Spare heard = heardFrom(host, warnings);
+                if (heard != null && !fits(moreBytes, heard.derivedBytes, heard.floorBytes)) {
+                    return host;
+                }
+            }
+            return null;
+        }
+
+        private boolean fits(long moreBytes, long freeBytes, long floorBytes) {
+            return held.bytes <= floorBytes || (moreBytes <= freeBytes && held.bytes <= TIMES_FREE * freeBytes);
         }
 
         /** The heap that the partition must fit before it can move to these nodes, if any of them is waiting for that. */
@@ -224,7 +248,12 @@ public final class PartitionHeap {
     private Spare spare() {
         return new Spare(
                 new Amount(budget.room(HeapBudget.Use.READINGS), Math.max(0, mostKeyBytes() - keyBytes.get())),
-                (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get()));
+                derivedBytes,
+                floorBytes());
+    }
+
+    private long floorBytes() {
+        return (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get());
     }
 
     /** What the keys of all partitions may take, as a {@link Amount} counts them. */
@@ -235,6 +264,7 @@ public final class PartitionHeap {
     private void tick() {
         peakBytes = Math.max(budget.usedBytes(HeapBudget.Use.READINGS), (long) (peakBytes * PEAK_KEPT_A_TICK));
         budget.keepForReadings(peakBytes + peakBytes / 2);
+        derivedBytes = budget.roomForDerived(Integer.MAX_VALUE);
         warnIfShort();
         links.platform().mainLoop().schedule(TICK_MS, this::tick);
     }
@@ -242,7 +272,9 @@ public final class PartitionHeap {
     private void warnIfShort() {
         Spare spare = spare();
         Amount free = spare.free;
-        if (free.bytes < budget.mostForIngest() / 2 || free.keyBytes < mostKeyBytes() / 2) {
+        if (free.bytes < budget.mostForIngest() / 2
+                || free.keyBytes < mostKeyBytes() / 2
+                || spare.derivedBytes < budget.usedBytes(HeapBudget.Use.DERIVED)) {
             tellNeighbours(WARN, spare);
         }
         if (nowMs() < wantsSpillsUntilMs) {

@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.query.graph.Source;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -62,6 +63,21 @@ public record Graph(ClusterMap map) {
     public List<TaskEntry> readersOf(Source node) {
         return map.tasks().stream()
                 .filter(task -> upstreamOf(Source.task(task.name())).contains(node))
+                .toList();
+    }
+
+    /** The users' tasks that an inner vertex, stream or task is a step of. */
+    public List<String> ownersOf(String innerName) {
+        return map.tasks().stream()
+                .map(TaskEntry::name)
+                .filter(name -> !Upstream.isInner(name))
+                .filter(name -> reach(
+                                Source.task(name),
+                                node -> node.name().equals(name) || Upstream.isInner(node.name())
+                                        ? inputsOf(node).toList()
+                                        : List.of())
+                        .stream()
+                        .anyMatch(step -> step.name().equals(innerName)))
                 .toList();
     }
 

@@ -8,7 +8,7 @@ import io.surety.query.manifest.StreamDefinition;
 import java.util.Objects;
 
 /** Starts each vertex and derived stream once all that it reads has started. */
-final class VertexStarts {
+public final class VertexStarts {
     private VertexStarts() {}
 
     static void startReady(Draft draft) {
@@ -52,20 +52,28 @@ final class VertexStarts {
             return false;
         }
         StreamEntry beside = graph.map().stream(entry.streamId()).orElseThrow();
-        long start = draft.markOf(FeedId.blocks(beside.id(), 0)).floor();
-        if (beside.definition().wallClock()) {
-            long longestWindow = graph.readersOf(vertex.asSource()).stream()
-                    .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()))
-                    .max()
-                    .orElse(0);
-            start = Math.max(start, draft.dueThrough(beside) - longestWindow);
-        }
+        long start = Math.max(draft.markOf(FeedId.blocks(beside.id(), 0)).floor(), earliestWanted(draft, entry));
         for (Edge edge : vertex.inputs()) {
             start = Math.max(start, earliestOver(draft, edge));
         }
         draft.put(new VertexEntry(entry.id(), vertex, entry.streamId(), start, entry.priority()));
         draft.advanceMark(FeedId.vertex(entry.id(), 0), start, start);
         return true;
+    }
+
+    /** No vertex that starts from now on begins before this slide. Long.MIN_VALUE under a manual clock. */
+    public static long earliestWanted(Draft draft, VertexEntry entry) {
+        ClusterMap map = draft.map();
+        StreamEntry beside = map.stream(entry.streamId()).orElseThrow();
+        if (!beside.definition().wallClock()) {
+            return Long.MIN_VALUE;
+        }
+        long longestWindow = new Graph(map)
+                .readersOf(entry.vertex().asSource()).stream()
+                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()))
+                        .max()
+                        .orElse(0);
+        return draft.dueThrough(beside) - longestWindow;
     }
 
     /** Nothing precedes a stream's origin, so a source that has everything since then holds no start back. */

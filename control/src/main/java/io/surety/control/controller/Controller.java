@@ -234,9 +234,13 @@ public final class Controller {
     }
 
     public ControlCalls.Report report() {
+        TaskWaits waits = new TaskWaits(
+                replica.state(),
+                survey == null ? Map.of() : survey.lacks(),
+                links.clock().nowMs());
         return new ControlCalls.Report(
                 links.self(),
-                recorder.withTotals(roots.status()),
+                recorder.withTotals(roots.status().stream().map(waits::explain).toList()),
                 recorder.refused(),
                 replica.held().status(replica.state().map()),
                 missingReplicas(),

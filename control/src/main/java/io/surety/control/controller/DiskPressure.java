@@ -53,15 +53,20 @@ final class DiskPressure {
                     .filter(survey::diskIsLow)
                     .distinct()
                     .toList();
-            if (!low.isEmpty()
-                    && task.first() != null
-                    && !Upstream.isInner(task.name())
-                    && task.resultAfter(doneThrough(draft, task)) + FAR_BEHIND_SLIDES < closed) {
-                return "task " + task.name() + " is far behind, and its input fills the disk of "
-                        + NodeAddress.named(low.stream()) + "; make room, let the task run, or delete it";
+            if (!low.isEmpty() && !Upstream.isInner(task.name()) && isFarBehind(draft, task, stream, closed)) {
+                return "task " + task.name() + (task.first() == null ? " waits for a clock to start" : " is far behind")
+                        + ", and its input fills the disk of " + NodeAddress.named(low.stream())
+                        + "; make room, let the task run, or delete it";
             }
         }
         return null;
+    }
+
+    /** Until it starts, a task keeps all of a manual clock's history, but only a window of the wall's. */
+    private static boolean isFarBehind(Draft draft, TaskEntry task, StreamEntry source, long closed) {
+        return task.first() == null
+                ? !source.definition().wallClock() && source.origin() + FAR_BEHIND_SLIDES < closed
+                : task.resultAfter(doneThrough(draft, task)) + FAR_BEHIND_SLIDES < closed;
     }
 
     /** Rows are input too until they are safe. */

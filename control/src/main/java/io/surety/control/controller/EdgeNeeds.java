@@ -8,6 +8,7 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
+import io.surety.control.catalog.VertexStarts;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
@@ -26,10 +27,14 @@ final class EdgeNeeds {
     EdgeNeeds(Draft draft, Survey survey) {
         ClusterMap map = draft.map();
         // Histories are loaded one after another, and the first must still be there when the last clock starts.
-        map.vertices().stream()
-                .filter(vertex -> vertex.start() == null)
-                .flatMap(vertex -> new Graph(map).upstreamOf(vertex.vertex().asSource()).stream())
-                .forEach(source -> note(map.feedOf(source), EVERYTHING));
+        for (VertexEntry vertex : map.vertices()) {
+            if (vertex.start() == null) {
+                long wanted = Math.max(EVERYTHING, VertexStarts.earliestWanted(draft, vertex));
+                new Graph(map)
+                        .upstreamOf(vertex.vertex().asSource())
+                        .forEach(source -> note(map.feedOf(source), wanted));
+            }
+        }
         for (StreamEntry stream : map.startedStreams()) {
             for (VertexEntry vertex : map.verticesBeside(stream.id())) {
                 long safe = draft.markOf(FeedId.vertex(vertex.id(), 0)).safe();

@@ -45,6 +45,7 @@ final class Survey {
     private final Map<String, Map<Long, Double>> lowerShares = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
+    private final Map<Long, List<String>> lacks = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
     private final Set<String> warm = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
@@ -72,6 +73,9 @@ final class Survey {
         runs.put(node, report.run());
         freeBytes.put(node, report.diskFreeBytes());
         stopped.putAll(report.stopped());
+        report.lacks()
+                .forEach((owner, cause) ->
+                        lacks.computeIfAbsent(owner, _ -> new ArrayList<>()).add(cause));
         sizes.put(node, report.size());
         busy.put(node, report.load().busy());
         lowerShares.put(node, report.load().lowerShares());
@@ -142,6 +146,11 @@ final class Survey {
     /** The exceptions that have stopped work on some node, by the id of its task or counts. */
     Map<Long, String> stopped() {
         return stopped;
+    }
+
+    /** What work waits for at each node where it does, by the id of its task, counts, vertex or stream. */
+    Map<Long, List<String>> lacks() {
+        return lacks;
     }
 
     Map<String, NodeSize> sizes() {

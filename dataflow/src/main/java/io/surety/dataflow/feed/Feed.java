@@ -1,5 +1,6 @@
 package io.surety.dataflow.feed;
 
+import io.surety.dataflow.load.DiskRation;
 import io.surety.mesh.Async;
 import io.surety.mesh.Waiters;
 import io.surety.platform.Loop;
@@ -245,7 +246,10 @@ public final class Feed {
         }
         long held = log().heldThrough(mark.floor());
         return held < dueThrough()
-                ? Objects.requireNonNullElse(loss.describe(held), "copying " + id + " from a peer, at slide " + held)
+                ? Objects.requireNonNullElse(
+                        loss.describe(held),
+                        "copying " + id + " from a peer, at slide " + held
+                                + (lacksRoomToCopy() ? ", once its disk has room" : ""))
                 : null;
     }
 
@@ -340,7 +344,7 @@ public final class Feed {
     /** Starts copying the oldest missing slides from a peer, unless that is under way. */
     public void repair() {
         Mark mark = store.mark(id);
-        if (deleted || repairing || mark == null) {
+        if (deleted || repairing || mark == null || lacksRoomToCopy()) {
             return;
         }
         long after = log().heldThrough(mark.floor());
@@ -353,6 +357,12 @@ public final class Feed {
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());
             });
         }
+    }
+
+    /** Its peers supply a task's rows meanwhile. */
+    private boolean lacksRoomToCopy() {
+        return (id.kind() == FeedId.Kind.VERTEX || id.kind() == FeedId.Kind.ROWS)
+                && !DiskRation.canSpare(store.disk(), 0);
     }
 
     private void fill(Span copy) {

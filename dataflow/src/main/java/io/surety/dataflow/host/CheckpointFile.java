@@ -1,6 +1,7 @@
 package io.surety.dataflow.host;
 
 import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.load.DiskRation;
 import io.surety.operators.graph.Operator;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
@@ -76,7 +77,7 @@ public final class CheckpointFile {
             return;
         }
         long copyBytes = operator.heapBytes();
-        if (!isFree(copyBytes)) {
+        if (!isFree(copyBytes) || !DiskRation.canSpare(platform.disk(), copyBytes)) {
             return;
         }
         platform.heap().charge(HeapBudget.Use.TASKS, copyBytes);

@@ -2,6 +2,7 @@ package io.surety.dataflow.host;
 
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.graph.Delivery;
+import io.surety.operators.graph.Grant;
 import io.surety.operators.graph.Inputs;
 import io.surety.operators.graph.Start;
 import io.surety.storage.block.BlockSource;
@@ -39,7 +40,7 @@ final class Edges implements Inputs {
 
     @Override
     public @Nullable Delivery ahead(int edge, long slide) {
-        Open input = open.computeIfAbsent(edge, _ -> new Open(site.open(edge, start, onInput)));
+        Open input = open.computeIfAbsent(edge, _ -> new Open(site.open(edge, startOf(edge), onInput)));
         input.askedAfter = slide;
         Delivery delivery = input.inlet.past(slide);
         if (delivery == null) {
@@ -47,6 +48,15 @@ final class Edges implements Inputs {
         }
         input.deliveredThrough = delivery.through();
         return delivery;
+    }
+
+    /** An inlet asks for what it holds itself, which comes on top of the others'. */
+    private Start startOf(int edge) {
+        Grant grant = bytes -> {
+            Open own = open.get(edge);
+            return start.grant().hold(bytes + heapBytes() - (own == null ? 0 : own.inlet.heapBytes()));
+        };
+        return new Start(start.first(), start.position(), start.keys(), null, grant);
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     private final Feed feed;
     private final Pacer pacer;
     private final OutputCopier copier;
+    private final OutputGate gate;
     private final CheckpointFile checkpoints;
     private final OperatorHost<Operator> host;
     private volatile Duty duty;
@@ -58,6 +59,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         Loop feedLoop = loop.forWorkWhile(new Work.Task(job.ownerId()), () -> !duty.lightened());
         this.feed = node.feeds().open(id, feedLoop, loop.upkeep(), loop.history(), this);
         this.copier = new OutputCopier(node, feedLoop, id, this);
+        this.gate = new OutputGate(node, feedLoop, feed, this::wake);
         this.checkpoints = CheckpointFile.beside(
                 feed,
                 "operators",
@@ -83,6 +85,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         watchSoleSource();
         copier.update(newer.lightened(), newer.stores(), finished() ? List.of() : newer.copiesFrom());
         if (copier.copying()) {
+            gate.idle();
             startAt(Math.max(position(), resumePoint()));
         }
         pacer.review();
@@ -115,7 +118,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         if (duty.pending()) {
             return null;
         }
-        if (copier.copying() || host.isStopped()) {
+        if (copier.copying() || host.isStopped() || gate.isShut()) {
             return feed.waitingFor();
         }
         // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
@@ -141,6 +144,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     public void delete() {
         host.delete();
         copier.stop();
+        gate.idle();
         feed.delete();
     }
 
@@ -238,6 +242,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             return false;
         }
         if (finished()) {
+            gate.idle();
             host.restartAt(position());
             return false;
         }
@@ -251,7 +256,12 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
             host.ignoreCheckpoint();
         }
         // If so, this node's marks are older than its partition. Newer ones will wake this, and move it on.
-        return !keysMayBeRecycled();
+        return !keysMayBeRecycled() && gate.admits(position(), partition.closedThrough());
+    }
+
+    @Override
+    public boolean isNeeded() {
+        return !duty.pending() && !finished();
     }
 
     /** A hole above the floor is being repaired, and the repair wakes this again. */

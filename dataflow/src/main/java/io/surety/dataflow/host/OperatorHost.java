@@ -26,6 +26,7 @@ public final class OperatorHost<O extends Operator> {
     private final Job job;
     private final Site<O> site;
     private final Nudge turn;
+    private final Lacks.Note lack;
     private volatile OperatorHeap.Part heap;
     private volatile Guards.Guard guard;
     private @Nullable CheckpointFile checkpoints;
@@ -55,6 +56,7 @@ public final class OperatorHost<O extends Operator> {
                     turns.execute(task);
                 },
                 this::takeTurn);
+        this.lack = node.lacks().note(job.ownerId());
         this.guard = node.guards().guard(job.ownerId(), job.work());
         this.heap = node.heap().join(claim, loop, this::heapChanged);
     }
@@ -146,6 +148,7 @@ public final class OperatorHost<O extends Operator> {
 
     public void delete() {
         deleted = true;
+        lack.set(null);
         drop();
         heap.leave();
         if (checkpoints != null) {
@@ -207,16 +210,18 @@ public final class OperatorHost<O extends Operator> {
         if (run == null) {
             byte[] checkpoint = checkpoints == null || ignoresCheckpoint ? null : checkpoints.read();
             ignoresCheckpoint = false;
-            Grant grant = bytes -> heap.hold(bytes);
-            O operator = site.start(new Start(job.first(), position, job.keys(), checkpoint, grant));
+            Grant forEdges = bytes -> heap.hold(bytes + (run == null ? 0 : run.operator.heapBytes()));
             // Without the checkpoint, which would stay on the heap.
-            Start start = new Start(job.first(), position, job.keys(), null, grant);
-            run = new Run<>(operator, new Edges(site, start, turn));
+            Edges edges = new Edges(site, new Start(job.first(), position, job.keys(), null, forEdges), turn);
+            Grant forOperator = bytes -> heap.hold(bytes + edges.heapBytes());
+            run = new Run<>(site.start(new Start(job.first(), position, job.keys(), checkpoint, forOperator)), edges);
         }
         return run;
     }
 
     private void heapChanged() {
+        String shortage = deleted || !site.isNeeded() ? null : shortage();
+        lack.set(shortage == null ? null : "heap: " + shortage);
         dropIfStopped();
         wake();
     }

@@ -1,6 +1,7 @@
 package io.surety.dataflow.host;
 
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.load.DiskRation;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
@@ -104,6 +105,10 @@ final class OutputCopier {
         }
         String node = sources.get(Math.floorMod(failures, sources.size()));
         pulling = true;
+        if (copying && !DiskRation.canSpare(services.links().platform().disk(), 0)) {
+            pullLater();
+            return;
+        }
         if (!storing) {
             loop.when(services.feeds().reader().isLoadedAt(node, feed, producer.position()), loaded -> {
                 sourceLoaded = loaded;
@@ -128,10 +133,14 @@ final class OutputCopier {
                             askedAtMs,
                             nowMs(),
                             sourceLoaded && services.links().peers().reachable(node)));
-                    loop.schedule(RETRY_MS, () -> {
-                        pulling = false;
-                        pull();
-                    });
+                    pullLater();
                 });
+    }
+
+    private void pullLater() {
+        loop.schedule(RETRY_MS, () -> {
+            pulling = false;
+            pull();
+        });
     }
 }

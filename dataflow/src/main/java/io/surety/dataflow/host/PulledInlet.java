@@ -35,6 +35,14 @@ public final class PulledInlet implements Inlet {
 
         @Nullable
         Mark mark();
+
+        /** Of the answers that it is still putting together. */
+        default long heapBytes() {
+            return 0;
+        }
+
+        /** No answer is wanted any more. */
+        default void close() {}
     }
 
     private static final class Pull {
@@ -90,15 +98,17 @@ public final class PulledInlet implements Inlet {
 
     @Override
     public long heapBytes() {
-        return pulls.values().stream()
-                .flatMap(pull -> pull.answer == null ? Stream.empty() : pull.answer.items().stream())
-                .mapToLong(item -> item.value().length)
-                .sum();
+        return supply.heapBytes()
+                + pulls.values().stream()
+                        .flatMap(pull -> pull.answer == null ? Stream.empty() : pull.answer.items().stream())
+                        .mapToLong(item -> item.value().length)
+                        .sum();
     }
 
     @Override
     public void close() {
         pulls.clear();
+        supply.close();
     }
 
     private List<Delivery.Piece> piecesIn(long after, long through) {

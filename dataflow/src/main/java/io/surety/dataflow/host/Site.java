@@ -25,6 +25,11 @@ public interface Site<O extends Operator> {
         throw new IllegalStateException("the operator has no feed");
     }
 
+    /** False if no result would wait while the operator was stopped. */
+    default boolean isNeeded() {
+        return true;
+    }
+
     /** Asked before each step. It may first have the host start afresh. */
     default boolean mayRun() {
         return true;

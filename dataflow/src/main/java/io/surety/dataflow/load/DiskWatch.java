@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /** Notices that this node's disk is nearly full, or hangs, so that other nodes can take its work. Used on the main loop. */
 public final class DiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
-    private static final long RESERVE_BYTES = 256L << 20;
+    static final long RESERVE_BYTES = 256L << 20;
     /** Logs come and go, so a disk that was low must have clearly more before the lead comes back to it. */
     public static final long RECOVERED_BYTES = RESERVE_BYTES + RESERVE_BYTES / 4;
 

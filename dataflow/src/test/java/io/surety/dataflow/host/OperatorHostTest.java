@@ -37,7 +37,8 @@ class OperatorHostTest {
             null,
             null,
             new OperatorHeap(platform),
-            new Guards(platform));
+            new Guards(platform),
+            new Lacks());
     private final OperatorHost<Sum> host =
             new OperatorHost<>(node, loop, loop, new Job(7, "the sums", HashRange.ALL, 0), "sums", new Around());
 

@@ -310,7 +310,7 @@ final class Judge {
                 ? knownId
                 : keys.add(batch, row, store.floor(), (mayExceed ? Room.MOST : occupancy.room()).keys());
         if (id == HashKeyTable.ABSENT) {
-            return keys.size() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
+            return keys.size() >= HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
         }
         if (table != null
                 && mayExceed

@@ -467,7 +467,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                 }
             }
             case Command.ImportEarly(EarlySlide slide) -> {
-                if (slide.slide() == early.through() + 1 && wantsEarlyImport()) {
+                if (slide.slide() == early.through() + 1 && wantsEarlyImport() && store.hasIdsFor(slide.batches())) {
                     early.takeIn(slide, clockMs);
                 }
             }
@@ -518,7 +518,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private void takeIn(Extract extract) {
         // A derived stream's partition may have been fenced since its leader proposed this.
         boolean own = extract.after() < tenure.through() && extract.through() <= tenure.through();
-        if (own && extract.after() == store.closedThrough() && extract.skipped() == imported()) {
+        boolean next = extract.after() == store.closedThrough() && extract.skipped() == imported();
+        // One that does not fit changes nothing. Its source keeps the rows, and the leader offers them again.
+        if (own && next && store.hasIdsFor(extract.batches())) {
             if (table != null) {
                 table.takeIn(extract, store);
             } else {

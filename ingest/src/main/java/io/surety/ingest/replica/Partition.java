@@ -202,14 +202,23 @@ public final class Partition {
         return new TableExtracts(table, spec.schema(), keys, mostBytes).next(after, skipped, limit, withBase);
     }
 
+    /** Whether it can number the keys of an extract with its own columns. */
+    public boolean hasIdsFor(Extract extract) {
+        return machine.store().hasIdsFor(extract.batches());
+    }
+
+    public int keysInUse() {
+        return machine.store().keys().size();
+    }
+
     /** What the next extract that a child takes in must skip. */
     public int imported() {
         return machine.imported();
     }
 
-    /** Closes a child's next slides with its parent's readings. */
+    /** Closes its next slides with a parent's readings or a vertex's rows. Refuses as overloaded if it cannot number their keys. */
     public CompletableFuture<?> takeIn(Extract extract) {
-        return withColumnsOf(extract.batches(), () -> commit(new Command.Import(extract)));
+        return withColumnsOf(extract.batches(), () -> commitImport(extract.batches(), new Command.Import(extract)));
     }
 
     /** One of its held slides, for the child that has some keys. Throws unless it has closed early, and fits in an entry. */
@@ -229,7 +238,7 @@ public final class Partition {
     }
 
     public CompletableFuture<?> takeInEarly(EarlySlide slide) {
-        return withColumnsOf(slide.batches(), () -> commit(new Command.ImportEarly(slide)));
+        return withColumnsOf(slide.batches(), () -> commitImport(slide.batches(), new Command.ImportEarly(slide)));
     }
 
     /** The last slide that is this partition's, or Long.MAX_VALUE if it has no fence. */
@@ -323,6 +332,15 @@ public final class Partition {
             }
         }
         return work.get();
+    }
+
+    private CompletableFuture<Object> commitImport(List<byte[]> batches, Command command) {
+        return machine.store().hasIdsFor(batches)
+                ? commit(command)
+                : CompletableFuture.failedFuture(new SuretyException(
+                        ErrorCode.OVERLOADED,
+                        "partition " + spec.partition() + " would have over " + HashKeyTable.MAX_KEYS
+                                + " keys in use"));
     }
 
     private CompletableFuture<Object> commit(Command command) {

@@ -1,5 +1,6 @@
 package io.surety.operators.graph;
 
+import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.query.graph.Join;
 import io.surety.query.graph.OperatorSpec;
 import org.jspecify.annotations.Nullable;
@@ -7,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Joins two results' rows. Both sides bring all their rows in every slide, so it keeps nothing. */
 final class KeyJoin extends SlideBySlide {
     private final Join join;
+    private final Grant grant;
 
     KeyJoin(OperatorSpec.KeyJoin spec, Start start) {
         super(start, spec.join().output());
         join = spec.join();
+        grant = start.grant();
     }
 
     @Override
@@ -24,10 +27,14 @@ final class KeyJoin extends SlideBySlide {
         long slide = Math.min(firstSlideOf(left), firstSlideOf(right));
         RightRows rows = new RightRows(join);
         readingsOf(right, slide, join.right().schema()).forEach(batch -> {
+            if (!grant.hold(rows.heapBytes() + batch.size() * join.bytesPerRightRow())) {
+                throw new OutOfRoomException();
+            }
             for (int row = 0; row < batch.size(); row++) {
                 rows.put(batch, row, false);
             }
         });
-        return nextOf(in, false, join.left().schema(), slide, rows::match);
+        return new Slide(
+                slide, readingsOf(left, slide, join.left().schema()).iterator(), rows.heapBytes(), rows::match);
     }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parcel {
 
+    /** How many times its size one may take while it is made: its buffer doubles, and is copied at the end. */
+    public static final int COPIES = 3;
+
     private static final int VERSION = 2;
 
     /** So that a derived stream can log a large slide a few batches at a time. */
@@ -32,12 +35,25 @@ public final class Parcel {
         }
     }
 
+    /** Makes the rows [from, to) of a batch. */
+    public interface Slices {
+        /** It is told how large the parcel is so far. */
+        ReadingBatch of(int from, int to, int writtenBytes);
+    }
+
     private Parcel() {}
 
     /** Keeps the rows' order, so it costs more to share out than a {@link ParcelWriter}'s. The batches may have any number of rows. */
     public static byte[] encode(List<ReadingBatch> batches) {
         ByteWriter out = begin();
         batches.forEach(batch -> write(out, HashRange.ALL, batch));
+        return out.toBytes();
+    }
+
+    /** The same of one batch that is too large to make at once. */
+    public static byte[] encode(int rowCount, Slices rows) {
+        ByteWriter out = begin();
+        write(out, HashRange.ALL, rows, 0, rowCount);
         return out.toBytes();
     }
 
@@ -97,15 +113,22 @@ public final class Parcel {
     }
 
     static void write(ByteWriter out, HashRange keys, ReadingBatch rows) {
-        if (rows.size() == 0) {
+        write(out, keys, (from, to, _) -> to - from == rows.size() ? rows : slice(rows, from, to), 0, rows.size());
+    }
+
+    private static void write(ByteWriter out, HashRange keys, Slices rows, int from, int to) {
+        int count = to - from;
+        if (count == 0) {
             return;
         }
-        byte[] encoded = rows.size() > ReadingBatch.MAX_ROWS ? null : rows.encode();
-        if (encoded != null && (encoded.length <= MAX_BATCH_BYTES || rows.size() == 1)) {
+        byte[] encoded = count > ReadingBatch.MAX_ROWS
+                ? null
+                : rows.of(from, to, out.size()).encode();
+        if (encoded != null && (encoded.length <= MAX_BATCH_BYTES || count == 1)) {
             new Batch(keys, encoded).write(out);
         } else {
-            write(out, keys, slice(rows, 0, rows.size() / 2));
-            write(out, keys, slice(rows, rows.size() / 2, rows.size()));
+            write(out, keys, rows, from, from + count / 2);
+            write(out, keys, rows, from + count / 2, to);
         }
     }
 

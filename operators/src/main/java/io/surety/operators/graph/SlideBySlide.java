@@ -17,7 +17,7 @@ abstract class SlideBySlide implements Operator {
     /**
      * The work of one slide. Those between it and the operator's position are empty.
      *
-     * @param heapBytes of the input, unless its edge holds it
+     * @param heapBytes of what it holds meanwhile, beyond what the edges do
      */
     record Slide(long number, Iterator<ReadingBatch> input, long heapBytes, UnaryOperator<ReadingBatch> change) {}
 

@@ -18,6 +18,7 @@ final class TableJoin extends SlideBySlide {
     /** The changes of slide {@link #takenThrough} that have yet to be applied. */
     private final Queue<byte[]> changes = new ArrayDeque<>();
 
+    private long changesBytes;
     private long takenThrough;
 
     TableJoin(OperatorSpec.TableJoin spec, Start start) {
@@ -30,6 +31,7 @@ final class TableJoin extends SlideBySlide {
     @Override
     public boolean advance(Inputs in, Output out) {
         if (!changes.isEmpty()) {
+            changesBytes -= changes.element().length;
             apply(ReadingBatch.decode(spec.table(), changes.remove()));
             return true;
         }
@@ -38,7 +40,7 @@ final class TableJoin extends SlideBySlide {
 
     @Override
     public long heapBytes() {
-        return super.heapBytes() + table.heapBytes();
+        return super.heapBytes() + table.heapBytes() + changesBytes;
     }
 
     private boolean takeChanges(Inputs in) {
@@ -47,6 +49,7 @@ final class TableJoin extends SlideBySlide {
         if (delivery != null) {
             takenThrough = firstSlideOf(delivery);
             changes.addAll(batchesOf(delivery, takenThrough));
+            changesBytes = changes.stream().mapToLong(batch -> batch.length).sum();
         }
         return delivery != null;
     }

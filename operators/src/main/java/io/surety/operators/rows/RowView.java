@@ -208,9 +208,13 @@ public final class RowView {
         return failingPartitions.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
     }
 
-    /** The settled result's rows as {@link FlatRows}, in key order. */
-    public ReadingBatch asReadings(long windowEnd) {
-        List<Row> all = rows.rows();
+    /** The settled result's rows, in key order. */
+    public List<Row> settledRows() {
+        return rows.rows();
+    }
+
+    /** Some of its rows as {@link FlatRows}. */
+    public ReadingBatch asReadings(List<Row> all, long windowEnd) {
         ReadingBatch batch = new ReadingBatch(FlatRows.schemaOf(plan), all.size());
         for (Row row : all) {
             int added = batch.addRow();

@@ -117,6 +117,11 @@ public final class BlockStore implements BlockSource {
         floor = Math.max(floor, Math.min(slide, closedThrough));
     }
 
+    /** Whether the keys of some encoded batches can all be numbered. Ask before {@link #addAll} or {@link #noteKey}. */
+    public boolean hasIdsFor(List<byte[]> batches) {
+        return keys.hasIdsFor(schema, batches);
+    }
+
     /** Adds every row to its open slide, with no check of identity. */
     public void addAll(ReadingBatch batch) {
         IntArrayList starts = new KeyOfRows(schema.keyColumns()).startsOfRuns(batch);
@@ -133,7 +138,7 @@ public final class BlockStore implements BlockSource {
     /** Tells the key table of a row, and returns its key's id. */
     public int noteKey(ReadingBatch batch, int row) {
         int id = keys.find(batch, row);
-        id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
+        id = id == HashKeyTable.ABSENT ? keys.addImported(batch, row, floor) : id;
         keys.noteReading(id, batch.longs(schema.timeColumn())[row], batch.sequenceOf(row));
         return id;
     }

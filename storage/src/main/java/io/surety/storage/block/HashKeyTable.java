@@ -9,14 +9,22 @@ import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Numbers a partition's keys, and remembers each one's newest reading. Ids depend only on the order of the calls, never
  * on the hash, so replicas agree while each has a seed that senders cannot guess.
  */
 public final class HashKeyTable implements KeyTable {
+    /** The most that senders may add. */
     public static final int MAX_KEYS = 4_000_000;
+
+    /** What a stamp and a slot can number. The ids past {@link #MAX_KEYS} are for imports, which nobody can be refused for. */
+    public static final int MAX_IDS = (1 << 22) - 1;
+
     public static final int ABSENT = KeySlots.ABSENT;
 
     /** The most rows for one {@link #findAll}: what it loads is still in the cache when the caller gets to them. */
@@ -184,6 +192,31 @@ public final class HashKeyTable implements KeyTable {
         index.copyKeys(ids, batch);
     }
 
+    /** Adds an imported key, which {@link #hasIdsFor} has allowed. */
+    int addImported(ReadingBatch batch, int row, long floor) {
+        int id = add(batch, row, floor);
+        return id == ABSENT ? put(unusedId(), batch, row, floor) : id;
+    }
+
+    /** Whether there are ids for all the new keys of some encoded batches. */
+    boolean hasIdsFor(StreamSchema schema, List<byte[]> batches) {
+        int spare = MAX_IDS - size();
+        if (batches.stream().mapToLong(ReadingBatch::rowCount).sum() <= spare) {
+            return true;
+        }
+        KeyOfRows key = new KeyOfRows(schema.keyColumns());
+        Set<Object> unknown = new HashSet<>();
+        for (byte[] encoded : batches) {
+            ReadingBatch batch = ReadingBatch.decode(schema, encoded);
+            for (int row = 0; row < batch.size(); row++) {
+                if (find(batch, row) == ABSENT && unknown.add(key.of(batch, row)) && unknown.size() > spare) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
     public int add(ReadingBatch batch, int row, long floor) {
         return add(batch, row, floor, Integer.MAX_VALUE);
@@ -197,17 +230,24 @@ public final class HashKeyTable implements KeyTable {
             if (full) {
                 return ABSENT;
             }
-            id = freeIds.isEmpty() ? newId() : freeIds.dequeueInt();
+            id = unusedId();
         }
+        return put(id, batch, row, floor);
+    }
+
+    private int put(int id, ReadingBatch batch, int row, long floor) {
         index.put(id, batch, row);
         newestMs[id] = FREE + 1;
         oldestNewest = Math.min(oldestNewest, floor + 1);
         return id;
     }
 
-    private int newId() {
+    private int unusedId() {
+        if (!freeIds.isEmpty()) {
+            return freeIds.dequeueInt();
+        }
         if (idLimit == newestMs.length) {
-            resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 4)));
+            resize(Math.min(MAX_IDS, Math.max(64, idLimit + idLimit / 4)));
         }
         return idLimit++;
     }
@@ -359,7 +399,7 @@ public final class HashKeyTable implements KeyTable {
 
     static HashKeyTable read(StreamSchema schema, long seed, ByteReader in) {
         HashKeyTable keys = new HashKeyTable(schema, seed);
-        keys.idLimit = in.getCount(Math.min(MAX_KEYS, PackedLongs.mostValuesIn(in.remaining())));
+        keys.idLimit = in.getCount(Math.min(MAX_IDS, PackedLongs.mostValuesIn(in.remaining())));
         keys.sweepHand = in.getCount(keys.idLimit);
         keys.resize(keys.idLimit);
         keys.index.read(in, keys.idLimit);

@@ -159,8 +159,8 @@ final class PackedRows {
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             add(new Page(
                     in.getCount(PAGE_ROWS),
-                    in.getCount(HashKeyTable.MAX_KEYS),
-                    in.getCount(HashKeyTable.MAX_KEYS),
+                    in.getCount(HashKeyTable.MAX_IDS),
+                    in.getCount(HashKeyTable.MAX_IDS),
                     in.getBytes()));
         }
     }

@@ -248,7 +248,7 @@ final class PlacedRows {
         TileColumn codec = new TileColumn();
         long[] values = new long[Tiles.KEYS];
         for (int left = count; left > 0; left--) {
-            OpenTile tile = open(in.getCount(HashKeyTable.MAX_KEYS / Tiles.KEYS));
+            OpenTile tile = open(in.getCount(HashKeyTable.MAX_IDS / Tiles.KEYS));
             codec.read(in, tile.present, Tiles.WORDS);
             int[] places = BitSet.valueOf(tile.present).stream().toArray();
             for (int position = 0; position < layout.count(); position++) {

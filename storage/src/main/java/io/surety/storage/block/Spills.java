@@ -223,8 +223,8 @@ public final class Spills {
             for (int left = in.getCount(in.remaining()); left > 0; left--) {
                 Stub stub = new Stub(
                         in.getCount(PackedRows.PAGE_ROWS),
-                        in.getCount(HashKeyTable.MAX_KEYS),
-                        in.getCount(HashKeyTable.MAX_KEYS),
+                        in.getCount(HashKeyTable.MAX_IDS),
+                        in.getCount(HashKeyTable.MAX_IDS),
                         in.getVarint(),
                         in.getCount(Integer.MAX_VALUE),
                         in.getCount(Integer.MAX_VALUE));
