@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts a load's verdicts, and writes its refused rows as a CSV that can be corrected and loaded. */
 public final class Report implements Closeable {
     private static final List<String> OWN_COLUMNS =
-            List.of("refused_file", "refused_line", "refused_reason", "refused_detail", "refused_text");
+            List.of("refused_file", "refused_line", "refused_reason", "refused_detail", Chunk.SET_ASIDE);
 
     private final List<String> files;
     private final @Nullable CsvWriter refusedRows;

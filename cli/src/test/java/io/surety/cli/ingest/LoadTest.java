@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadTest {
     static final StreamSchema SCHEMA = schema(10_000);
-    private static final TextOptions OPTIONS = new TextOptions(
+    static final TextOptions OPTIONS = new TextOptions(
             UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
     private static final String HEADER = "ts,id,load\n";
     private static final long START = 1_700_000_000;

@@ -12,7 +12,7 @@ import java.util.List;
  * @param invalid the other rows, one in each run
  * @param lineOfRow each row's line in the text, from 1; may be longer than the chunk
  * @param textOfRow if {@link TextOptions#keepText} asks for it, each row's text for each of the stream's columns, and
- *     then its whole line if that could not be split into them
+ *     then what those cannot hold, such as a line that could not be split
  */
 public record Chunk(
         ReadingBatch readings,
@@ -22,6 +22,9 @@ public record Chunk(
         List<List<String>> textOfRow) {
     /** In the detail of a row that is refused only until an option says which way is meant. */
     public static final String TWO_WAYS = "could be read two ways";
+
+    /** The last column of a file of refused rows. Beside text in it, neither a null nor a decimal mark is assumed. */
+    public static final String SET_ASIDE = "refused_text";
 
     public int rows() {
         return readings.size() + invalid.size();

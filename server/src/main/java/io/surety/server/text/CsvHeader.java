@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 record CsvHeader(int[] columnOfField, int namedFields) {
     /** In place of a column, for a field that is joined to the time's next one. */
     static final int PART_OF_TIME = -2;
+    /** In place of a column, for {@link Chunk#SET_ASIDE}. */
+    static final int SET_ASIDE = -3;
 
     private static final char[] OTHER_SEPARATORS = {';', '\t', '|', ' '};
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
@@ -152,6 +154,11 @@ record CsvHeader(int[] columnOfField, int namedFields) {
                     ErrorCode.BAD_REQUEST,
                     source + " " + RowBuilder.quoted(String.join(",", names)) + " lacks " + String.join(", ", missing)
                             + ": " + advice(names, columnOfField, fromOption));
+        }
+        int aside = names.lastIndexOf(Chunk.SET_ASIDE);
+        if (aside >= 0 && columnOfField[aside] == RowBuilder.IGNORED) {
+            columnOfField[aside] = SET_ASIDE;
+            rows.expectSetAside();
         }
         int named = names.size();
         while (named > 1 && names.get(named - 1).isBlank()) {

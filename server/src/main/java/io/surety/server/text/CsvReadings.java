@@ -369,7 +369,7 @@ final class CsvReadings implements TextReader {
 
         private boolean isValue() {
             int column = header == null ? RowBuilder.IGNORED : columnIn(header);
-            return column == CsvHeader.PART_OF_TIME || !rows.takesAnyText(column);
+            return column == CsvHeader.PART_OF_TIME || (column >= 0 && !rows.takesAnyText(column));
         }
 
         private int columnIn(CsvHeader header) {
@@ -393,6 +393,8 @@ final class CsvReadings implements TextReader {
                 char[] whole =
                         timeParts.append(text, from, to - from).toString().toCharArray();
                 rows.set(column, whole, 0, whole.length);
+            } else if (column == CsvHeader.SET_ASIDE) {
+                rows.takeSetAside(new String(text, from, to - from));
             } else if (column != RowBuilder.IGNORED) {
                 rows.set(column, text, from, to);
             }

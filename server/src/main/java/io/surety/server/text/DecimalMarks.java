@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Which mark one text's decimals have. A number such as 1.500 is settled by all the others, or in a pipe by those so far.
  */
 final class DecimalMarks {
-    private static final String TWO_WAYS = Chunk.TWO_WAYS
+    static final String TWO_WAYS = Chunk.TWO_WAYS
             + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point";
     private static final Pattern POINTS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d*)?");
     private static final Pattern COMMAS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3}){1,6}(\\.\\d*)?");
+    private static final Pattern EITHER = Pattern.compile("[+−-]?[1-9]\\d{0,2}[.,]\\d{3}");
 
     private final DecimalMark stated;
     private final StreamSchema schema;
@@ -68,6 +69,11 @@ final class DecimalMarks {
             case POINT -> COMMAS_GROUP.matcher(number).matches() ? number.replace(",", "") : number;
             case UNSTATED -> number;
         };
+    }
+
+    /** Whether only other numbers could show what its mark means. */
+    boolean needsContext(String number) {
+        return stated == DecimalMark.UNSTATED && EITHER.matcher(number).matches();
     }
 
     void noteWhole(int column) {

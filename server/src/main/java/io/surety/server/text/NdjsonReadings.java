@@ -150,6 +150,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             column = depth == 1 ? columnOf(parser.currentName()) : RowBuilder.IGNORED;
             if (column == RowBuilder.IGNORED) {
                 rows.passOverField();
+                mention();
             }
             return;
         } else if (token == JsonToken.VALUE_NULL && rows.mayBeNull(column)) {
@@ -162,8 +163,17 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             rows.set(column, text, from, RowBuilder.trimSpaces(text, from, to));
         } else if (column != RowBuilder.IGNORED) {
             rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
+            mention();
+        } else if (token.isScalarValue()) {
+            mention();
         }
         column = RowBuilder.IGNORED;
+    }
+
+    private void mention() {
+        if (rows.keepsText() && depth > 0) {
+            rows.mention(parser.getString());
+        }
     }
 
     /** Rows mostly have the same names in the same order, and the parser gives the same string for each. */

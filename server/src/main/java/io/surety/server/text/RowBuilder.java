@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RowBuilder {
     static final int IGNORED = -1;
 
+    /** In place of a table's time, it means the same as none. */
+    private static final String NOW = "now";
+
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
     private static final int QUOTED_CHARS = 40;
@@ -41,11 +44,11 @@ final class RowBuilder {
     private final Map<String, Integer> columnsByName = new HashMap<>();
     private final char[][] constants;
     private final boolean anySupplied;
-    private final boolean keepText;
+    private boolean keepText;
     /** For each column, the value of {@link #begun} when it was last filled. */
     private final long[] filledIn;
 
-    private final String[] texts;
+    private final KeptText kept;
     private final int timeColumn;
     private final RepeatedTimes.@Nullable Placer placer;
 
@@ -65,6 +68,7 @@ final class RowBuilder {
     private int filled;
     private boolean open;
     private boolean hasUnknownField;
+    private String setAsideBefore = "";
     private @Nullable String problem;
     private int quotedValues;
     private long restarts;
@@ -90,7 +94,7 @@ final class RowBuilder {
         parser = new FieldParser(schema, options, marks);
         makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
         filledIn = new long[columns];
-        texts = new String[columns + 1];
+        kept = new KeptText(columns);
         keepText = options.keepText();
         timeColumn = schema.timeColumn();
         this.marks = marks;
@@ -217,8 +221,9 @@ final class RowBuilder {
         filled = 0;
         hasUnknownField = false;
         if (keepText) {
-            Arrays.fill(texts, "");
+            kept.clear();
         }
+        setAsideBefore = "";
         if (anySupplied) {
             setSupplied(line);
         }
@@ -238,6 +243,10 @@ final class RowBuilder {
 
     void set(int column, char[] text, int from, int to) {
         String cause = parser.parse(text, from, to, readings, reading, column);
+        if (cause != null && stamps(column) && NOW.equals(new String(text, from, to - from))) {
+            readings.longs(column)[reading] = stampMs.getAsLong();
+            cause = null;
+        }
         if (cause != null || filledIn[column] == begun || keepText) {
             note(column, text, from, to, cause);
         }
@@ -263,31 +272,75 @@ final class RowBuilder {
         hasUnknownField = true;
     }
 
+    boolean keepsText() {
+        return keepText;
+    }
+
+    /** See {@link KeptText#mention}. */
+    void mention(String text) {
+        kept.mention(text);
+    }
+
+    /** The text is a file of refused rows. */
+    void expectSetAside() {
+        keepText = true;
+    }
+
+    /** Takes what an earlier load set aside from this row. */
+    void takeSetAside(String text) {
+        setAsideBefore = text;
+    }
+
+    private void checkAgainstSetAside() {
+        kept.setAside(setAsideBefore);
+        for (int column = 0; column < columnCount(); column++) {
+            String text = kept.get(column);
+            if (text.isEmpty() && mayBeNull(column)) {
+                fail(
+                        column,
+                        "is empty beside " + Chunk.SET_ASIDE + ": fill it in, or empty that too if it has no value");
+            } else if (!takesAnyText(column) && marks.needsContext(text) && setAsideBefore.contains(text)) {
+                fail(column, quoted(text) + " " + DecimalMarks.TWO_WAYS);
+            }
+        }
+    }
+
     private void note(int column, char[] text, int from, int to, @Nullable String cause) {
         boolean twice = filledIn[column] == begun;
         if (keepText) {
-            keep(column, twice ? "" : new String(text, from, to - from));
+            keep(column, new String(text, from, to - from), twice, cause);
         }
         if (twice) {
-            refuse(column, "is given twice");
+            fail(column, "is given twice");
         } else if (cause != null && problem == null) {
             boolean quote = from < to && quotedValues < INVALID_ROWS_QUOTED;
             quotedValues += quote ? 1 : 0;
-            refuse(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
+            fail(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
         }
     }
 
-    /** A field that has lost bytes is set aside, since in its own column it would be loaded again as another value. */
-    private void keep(int column, String text) {
-        boolean whole = !Decoding.lostBytes(text);
-        texts[column] = whole ? text : "";
-        if (!whole) {
-            texts[columnCount()] = (texts[columnCount()] + " " + Decoding.writable(text)).strip();
+    private void keep(int column, String text, boolean twice, @Nullable String cause) {
+        if (twice || Decoding.lostBytes(text)) {
+            kept.mention(kept.get(column));
+            kept.setAside(text);
+            kept.put(column, "");
+        } else {
+            kept.put(column, takesAnyText(column) ? text : marks.ungrouped(text));
+            if (DecimalMarks.TWO_WAYS.equals(cause)) {
+                kept.setAside(text);
+            }
         }
+    }
+
+    /** Makes the row invalid for a field that has no text to put in its column. */
+    void refuse(int column, String predicate) {
+        filledIn[column] = begun;
+        kept.setAside("");
+        fail(column, predicate);
     }
 
     /** Makes the row invalid, unless it already is. */
-    void refuse(int column, String predicate) {
+    private void fail(int column, String predicate) {
         if (problem == null) {
             if (column != lastColumn || !predicate.equals(lastPredicate)) {
                 lastColumn = column;
@@ -301,8 +354,8 @@ final class RowBuilder {
     /** Makes the row invalid for its shape, which explains any bad field too. Its fields mean nothing, so its line is kept. */
     void refuseRow(String cause, String line) {
         problem = cause;
-        Arrays.fill(texts, "");
-        texts[columnCount()] = Decoding.writable(line);
+        kept.clear();
+        kept.setAside(line);
     }
 
     /**
@@ -329,7 +382,10 @@ final class RowBuilder {
     }
 
     void end() {
-        for (int column = 0; problem == null && filled < columnCount() && requires(column); column++) {
+        if (!setAsideBefore.isEmpty()) {
+            checkAgainstSetAside();
+        }
+        for (int column = 0; filled < columnCount() && requires(column); column++) {
             if (filledIn[column] != begun) {
                 fillMissing(column);
             }
@@ -338,14 +394,14 @@ final class RowBuilder {
                 ? placer.place(readings, reading, rowsBeforeChunk + rows, parser.times.repeatMs())
                 : null;
         if (doubt != null) {
-            refuse(timeColumn, doubt);
+            fail(timeColumn, doubt);
         }
         if (problem != null) {
             readings.truncate(reading);
             invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
         }
-        if (keepText) {
-            textOfRow.add(List.of(texts));
+        if (options.keepText()) {
+            textOfRow.add(kept.toList());
         }
         open = false;
         rows++;
@@ -354,9 +410,10 @@ final class RowBuilder {
     private void fillMissing(int column) {
         if (stamps(column)) {
             readings.longs(column)[reading] = stampMs.getAsLong();
+            kept.put(column, NOW);
             filled++;
         } else if (!mayBeNull(column)) {
-            refuse(column, "is missing");
+            fail(column, "is missing");
         } else if (hasUnknownField) {
             refuse(column, "is missing beside a field that names no column; write null if it has no value");
         } else {

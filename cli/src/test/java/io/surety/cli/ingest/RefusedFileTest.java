@@ -1,0 +1,97 @@
+package io.surety.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.Text;
+import io.surety.server.text.TextReader.Format;
+import io.surety.server.text.TextSeries;
+import io.surety.sql.ManifestCompiler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file of refused rows reads back as the rows that were given, or is refused again. */
+class RefusedFileTest {
+    private static final StreamSchema HOMES = ManifestCompiler.compile(
+                    "tables: {homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR, fuse: 'DECIMAL(9,3)'}, time: since, key: [home], lateness: 5s}}",
+                    new Manifest(List.of(), List.of()))
+            .streams()
+            .getFirst()
+            .schema();
+
+    private final List<String> saved = new ArrayList<>();
+
+    @Test
+    void aValueInAnotherEncodingDoesNotBecomeNull() throws IOException {
+        String refused = load(Format.CSV, "since,home,feeder,fuse\n2,1,Süd,3\n".getBytes(ISO_8859_1));
+        refused = load(load(refused));
+        assertThat(saved).isEmpty();
+        load(refused.replace("2,1,,3", "2,1,Süd,3"));
+        assertThat(saved).containsExactly("2000 1 Süd 3000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'feder':'true'", "'feeder':true", "'feeder':['true']", "'feeder':'true','feeder':'b'"})
+    void norDoesOneThatNoColumnCanHold(String members) throws IOException {
+        String row = ("{'since':2,'home':'1x'," + members + "}").replace('\'', '"');
+        String refused = load(load(Format.NDJSON, row.getBytes(UTF_8)).replace("2,1x,", "2,1,"));
+        assertThat(saved).isEmpty();
+        assertThat(refused).contains("true");
+    }
+
+    @Test
+    void aNumberInDoubtStaysInDoubt() throws IOException {
+        String refused = load("since;home;feeder;fuse\n2;1;a;700,5\n2;2x;a;1.500\n");
+        refused = load(load(refused.replace("2,2x,", "2,2,")));
+        assertThat(refused).contains(Chunk.TWO_WAYS);
+        load(refused.replace("a,1.500", "a,1500"));
+        assertThat(saved).containsExactly("2000 1 a 700500", "2000 2 a 1500000");
+    }
+
+    @Test
+    void aRowWithNoTimeOrValuesStillHasNone() throws IOException {
+        load(load("home,feeder,fuse\n1x,,\n").replace(",1x,", ",1,"));
+        assertThat(saved).containsExactly("7 1 null null");
+    }
+
+    private String load(String csv) throws IOException {
+        return load(Format.CSV, csv.getBytes(UTF_8));
+    }
+
+    /** Returns the file of refused rows. */
+    private String load(Format format, byte[] bytes) throws IOException {
+        Text text = new Text(format, () -> new ByteArrayInputStream(bytes), 0, LoadTest.OPTIONS, false);
+        TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
+        series.stampWith(7);
+        Chunk chunk = series.open(0, text.content().open()).read(1000);
+        ReadingBatch rows = chunk.readings();
+        IntStream.range(0, rows.size()).forEach(row -> saved.add(shown(rows, row)));
+        StringWriter refused = new StringWriter();
+        try (Report report = new Report(HOMES, List.of("a"), refused)) {
+            report.addInvalid(0, chunk);
+        }
+        return refused.toString();
+    }
+
+    private static String shown(ReadingBatch rows, int row) {
+        return IntStream.range(0, 4)
+                .mapToObj(column -> rows.isNull(row, column)
+                        ? "null"
+                        : rows.valuesOf(row, IntStream.of(column)).getFirst().toString())
+                .collect(Collectors.joining(" "));
+    }
+}
