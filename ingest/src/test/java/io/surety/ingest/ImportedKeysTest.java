@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 0.3.0 committed imports without counting their keys, so a log may hold any. */
 class ImportedKeysTest implements PartitionListener {
@@ -44,6 +45,26 @@ class ImportedKeysTest implements PartitionListener {
         assertThat(plugsIn(machine, FULL_AT + 2)).isEqualTo(plugsOf(FULL_AT + 2));
     }
 
+    /** Senders fill a child's own slides, while its parent's last one has more keys than the ids that they must leave. */
+    @Test
+    @ExpectedToFail(
+            value = "a child keeps only 194,303 ids for its parent's keys",
+            withExceptions = AssertionError.class)
+    void aFullChildStillImportsItsParentsLastSlides() {
+        SlideLog blocks = SlideLog.open(host.disk(), "blocks", host.loop());
+        PartitionMachine child = new PartitionMachine(
+                new PartitionSpec(PLUGS, 0, HashRange.ALL, 0, 0, true), () -> blocks, TestSpills::unwanted, this, 1);
+        for (long slide = 3; slide < 3 + FULL_AT; slide++) {
+            ReadingBatch sent = batchOf(slide);
+            for (int row = 0; row < ROWS; row++) {
+                var _ = child.store().noteKey(sent, row);
+            }
+        }
+        importNewKeys(child, 1, 0);
+        importNewKeys(child, 2, 0);
+        assertThat(child.store().closedThrough()).isEqualTo(2);
+    }
+
     private static long[] plugsOf(long slide) {
         return LongStream.range(slide * ROWS, (slide + 1) * ROWS).toArray();
     }
@@ -56,14 +77,19 @@ class ImportedKeysTest implements PartitionListener {
                 .toArray();
     }
 
-    private static void importNewKeys(PartitionMachine machine, long slide, long floor) {
+    private static ReadingBatch batchOf(long slide) {
         ReadingBatch batch = new ReadingBatch(PLUGS, ROWS);
         for (long plug : plugsOf(slide)) {
             int row = batch.addRow();
             batch.longs(0)[row] = slide * 1000 - 1;
             batch.longs(2)[row] = plug;
         }
-        Command take = new Command.Import(new Extract(slide - 1, 0, slide, false, List.of(batch.encode())));
+        return batch;
+    }
+
+    private static void importNewKeys(PartitionMachine machine, long slide, long floor) {
+        Command take = new Command.Import(
+                new Extract(slide - 1, 0, slide, false, List.of(batchOf(slide).encode())));
         var _ = machine.apply(
                 0,
                 new Entry(

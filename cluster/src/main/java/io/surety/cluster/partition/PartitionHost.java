@@ -288,9 +288,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     @Override
     public void resized(long heapBytes, int keys) {
         context.hold(heapBytes + counter.cachedBytes(), keys);
-        if (weight.keyBytes() != context.keyBytes()) {
+        long splitBytes = context.stream().schema().ofTable() ? heapBytes : partition.keyBytes();
+        if (weight.keyBytes() != context.keyBytes() || weight.splitBytes() != splitBytes) {
             // Under a manual clock, no slide need close for long.
-            weight = new Weight(weight.work(), weight.historySeconds(), weight.heapBytes(), context.keyBytes());
+            weight = new Weight(
+                    weight.work(), weight.historySeconds(), weight.heapBytes(), context.keyBytes(), splitBytes);
         }
     }
 
@@ -392,7 +394,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 bytes + bytes * operators.parts().count() / 2,
                 blocks.log().diskBytes() / Math.max(1, bytes),
                 Math.max(context.keyBytes(), partition.openBytes()),
-                context.keyBytes());
+                context.keyBytes(),
+                weight.splitBytes());
     }
 
     @Override

@@ -55,6 +55,7 @@ final class Splitter {
     private static final class Watch {
         long nextLookMs;
         int looksInFavour;
+        boolean lacksRoom;
         List<Integer> partitions = List.of();
 
         @Nullable
@@ -84,6 +85,7 @@ final class Splitter {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
                         .or(() -> planForLoad(draft.map(), survey, shortfall, stream, watch))
+                        .filter(plan -> fits(draft, survey, stream, plan, watch))
                         .ifPresent(plan -> Partitioning.split(
                                 draft,
                                 stream.id(),
@@ -94,6 +96,15 @@ final class Splitter {
                                         draft.map().redundancy().voters())));
             }
         }
+    }
+
+    private static boolean fits(Draft draft, Survey survey, StreamEntry stream, SplitPlan plan, Watch watch) {
+        String lack = SplitRoom.lackFor(draft.map(), survey.loadsSince(0), stream, plan);
+        if (lack != null && !watch.lacksRoom) {
+            draft.record("put off splitting " + stream.name(), lack);
+        }
+        watch.lacksRoom = lack != null;
+        return lack == null;
     }
 
     /** A plan must be found at two looks in a row, so that a burst splits nothing. */

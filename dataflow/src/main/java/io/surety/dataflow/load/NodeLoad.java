@@ -30,13 +30,14 @@ public record NodeLoad(
                 out.putVarint(replica.weight.work())
                         .putVarint(replica.weight.historySeconds())
                         .putVarint(replica.weight.heapBytes())
-                        .putVarint(replica.weight.keyBytes());
+                        .putVarint(replica.weight.keyBytes())
+                        .putVarint(replica.weight.splitBytes());
                 Codec.STRING
                         .list()
                         .write(out.putBoolean(replica.ready).putByte(replica.operators.ordinal()), replica.voters);
             },
             in -> new Replica(
-                    new Weight(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
+                    new Weight(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
                     in.getBoolean(),
                     Operators.values()[in.getCount(Operators.values().length - 1)],
                     Codec.STRING.list().read(in))));

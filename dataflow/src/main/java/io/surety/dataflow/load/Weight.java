@@ -9,8 +9,9 @@ package io.surety.dataflow.load;
  * @param heapBytes what a value range's distinct values take. For a partition, the greater of what its open readings take
  *     and what its keys count as, with what their tasks need
  * @param keyBytes the latter alone, which no spill makes smaller
+ * @param splitBytes the heap that a partition's keys and a table's rows take until it is deleted, and again at its children
  */
-public record Weight(long work, long historySeconds, long heapBytes, long keyBytes) {
+public record Weight(long work, long historySeconds, long heapBytes, long keyBytes, long splitBytes) {
     public static final Weight NONE = new Weight(0, 0, 0, 0);
 
     /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
@@ -18,6 +19,10 @@ public record Weight(long work, long historySeconds, long heapBytes, long keyByt
 
     /** The history of a partition that has fallen silent would otherwise seem endless. */
     private static final long MOST_HISTORY_SECONDS = 7_200;
+
+    public Weight(long work, long historySeconds, long heapBytes, long keyBytes) {
+        this(work, historySeconds, heapBytes, keyBytes, 0);
+    }
 
     /** A value range asks only for heap, since its work is evened out by moving boundaries. */
     public static Weight ofRange(long heapBytes) {

@@ -9,6 +9,7 @@ import io.surety.ingest.PartitionListener;
 import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.Receipt;
 import io.surety.ingest.RefusedRows;
+import io.surety.ingest.Room;
 import io.surety.ingest.Stamp;
 import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.hold.RollCall;
@@ -205,6 +206,11 @@ public final class Partition {
     /** Whether it can number the keys of an extract with its own columns. */
     public boolean hasIdsFor(Extract extract) {
         return machine.store().hasIdsFor(extract.batches());
+    }
+
+    /** The most heap that its keys take. */
+    public long keyBytes() {
+        return Room.bytesOf(spec.schema(), machine.store().keys().weight(), 0);
     }
 
     public int keysInUse() {
