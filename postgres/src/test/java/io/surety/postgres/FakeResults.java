@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,11 +35,17 @@ final class FakeResults implements ResultSource {
                     new Column("seen", ColumnType.TIMESTAMP)),
             List.of(0, 1));
 
+    /** The same rows, of a task that began with them. */
+    static final TaskTable KEPT = new TaskTable("kept", LOADS.columns(), LOADS.key());
+
     /** Its results never come. */
     static final TaskTable STUCK = new TaskTable("stuck", List.of(), List.of());
 
     final List<TaskTable> tables = new CopyOnWriteArrayList<>(List.of(LOADS, STUCK));
     final List<String> reads = new CopyOnWriteArrayList<>();
+    final AtomicLong taskId = new AtomicLong();
+    volatile long lastWithRows = NEWEST;
+    volatile Runnable beforeRead = () -> {};
     final Semaphore stuckReads = new Semaphore(0);
 
     @Override
@@ -47,27 +54,32 @@ final class FakeResults implements ResultSource {
     }
 
     @Override
-    public long newest(String task) {
-        return NEWEST;
+    public Task find(TaskTable table) {
+        return new Task(table.name(), taskId.get(), NEWEST);
     }
 
     @Override
-    public void requireRetained(String task, long from) {
-        if (from < OLDEST) {
+    public void requireRetained(Task task, long from) {
+        if (from < OLDEST && !task.name().equals(KEPT.name())) {
             throw SqlState.GONE.because("no longer retained");
         }
     }
 
     @Override
-    public Lines read(String task, Slice slice) {
+    public Lines read(Task task, Slice slice) {
+        beforeRead.run();
+        if (task.id() != taskId.get()) {
+            throw SqlState.NO_TABLE.because("another task has its name");
+        }
         long from = Math.max(slice.from(), OLDEST);
         reads.add((from - START) + "-" + (slice.until() - START)
                 + slice.key().stream().map(part -> "/" + part).collect(Collectors.joining()));
-        Iterator<Long> slides = LongStream.rangeClosed(from, slice.until()).iterator();
+        Iterator<Long> slides = LongStream.rangeClosed(from, Math.min(lastWithRows, slice.until()))
+                .iterator();
         return new Lines() {
             @Override
             public byte[] next() {
-                if (task.equals(STUCK.name())) {
+                if (task.name().equals(STUCK.name())) {
                     stuckReads.release();
                     new Semaphore(0).acquireUninterruptibly();
                 }

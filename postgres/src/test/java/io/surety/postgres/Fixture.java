@@ -63,6 +63,8 @@ abstract class Fixture {
     List<String> ask(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             return statement.execute(sql) ? lines(statement.getResultSet()) : List.of();
+        } catch (SQLException failure) {
+            throw new SQLException(sql + ": " + failure.getMessage(), failure.getSQLState(), failure);
         }
     }
 
@@ -79,7 +81,7 @@ abstract class Fixture {
     }
 
     void refused(String sql, String state) {
-        assertThatThrownBy(() -> ask(sql))
+        assertThatThrownBy(() -> ask(sql), "%s", sql)
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         failure -> assertThat(failure.getSQLState())

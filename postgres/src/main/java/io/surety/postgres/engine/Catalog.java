@@ -65,6 +65,10 @@ final class Catalog {
                 settings.entrySet().stream().map(entry -> List.of(entry.getKey(), entry.getValue())));
     }
 
+    List<TaskTable> tables() {
+        return tables;
+    }
+
     Optional<TaskTable> table(String name) {
         return tables.stream().filter(table -> table.name().equals(name)).findFirst();
     }

@@ -1,12 +1,11 @@
 package io.surety.postgres.engine;
 
+import io.surety.postgres.link.TaskTable;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Literals;
-import io.surety.postgres.wire.PgType;
 import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import java.sql.Array;
-import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -14,13 +13,13 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -74,29 +73,34 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** The type that each parameter's place calls for, or else text. */
-    public List<PgType> parameters(SqlText query) throws SQLException {
-        return sandbox.prepared(checked(query), statement -> {
-            List<PgType> types = new ArrayList<>(Collections.nCopies(query.parameterCount(), PgType.TEXT));
-            ParameterMetaData known = statement.getParameterMetaData();
-            for (int index = 0; index < types.size(); index++) {
-                try {
-                    types.set(index, typeOf(known.getParameterTypeName(index + 1)));
-                } catch (SQLException | IndexOutOfBoundsException _) {
-                    // DuckDB could not tell.
-                }
-            }
-            return types;
-        });
+    public List<TaskTable> tables() {
+        return catalog.tables();
+    }
+
+    /** The ids of the parameters' types, with the one that its place calls for, or else text, for each 0. */
+    public List<Integer> parameters(SqlText query, List<Integer> given) throws SQLException {
+        return new ParameterTypes(sandbox, query, given).settle();
     }
 
     public List<Field> fields(SqlText query) throws SQLException {
-        return sandbox.prepared(checked(query), statement -> {
+        String written = sandbox.checked(query);
+        List<Field> named = fields(written, query);
+        String repaired = Repairs.of(written, sandbox);
+        List<Field> typed = repaired.equals(written) ? named : fields(repaired, query);
+        return IntStream.range(0, named.size())
+                .mapToObj(column ->
+                        new Field(named.get(column).name(), typed.get(column).type()))
+                .toList();
+    }
+
+    private List<Field> fields(String sql, SqlText query) throws SQLException {
+        return sandbox.prepared(sql, statement -> {
             ResultSetMetaData columns = statement.getMetaData();
             List<Field> fields = new ArrayList<>();
             for (int column = 1; column <= columns.getColumnCount(); column++) {
                 fields.add(new Field(
-                        nameOf(columns.getColumnLabel(column), query), typeOf(columns.getColumnTypeName(column))));
+                        nameOf(columns.getColumnLabel(column), query),
+                        Plans.pgType(columns.getColumnTypeName(column))));
             }
             return fields;
         });
@@ -107,16 +111,17 @@ public final class Database implements AutoCloseable {
         answer.begin(fields);
         Reading reads = Objects.requireNonNull(reading);
         String code = "from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1);
-        String sql = checked(new SqlText(code, query.quoted()));
+        String written = sandbox.checked(new SqlText(code, query.quoted()));
+        String sql = Repairs.of(written, sandbox);
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
-            Mismatches.refuseIn(sandbox.plans(sql, false));
-            List<JsonNode> plans = new ArrayList<>(sandbox.plans(sql, true).values());
+            Mismatches.refuseIn(sandbox.plans(written, false));
+            List<JsonNode> plans = new ArrayList<>(sandbox.plans(written, true).values());
             // A common table that is used twice runs once, which hides the range that each use asks for.
             String inlined = COMMON_QUERY.matcher(code).replaceAll("as not materialized ");
             if (!inlined.equals(code)) {
-                plans.addAll(sandbox.plans(checked(new SqlText(inlined, query.quoted())), true)
+                plans.addAll(sandbox.plans(sandbox.checked(new SqlText(inlined, query.quoted())), true)
                         .values());
             }
             PlanFilters.wanted(plans)
@@ -130,12 +135,6 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private String checked(SqlText query) throws SQLException {
-        String sql = Dialect.translate(query);
-        sandbox.requireOnlyReads(sql);
-        return sql;
-    }
-
     /** The usual way to ask for the newest result would read all of them, twice. */
     private String withNewest(SqlText query, Reading reads) {
         return NEWEST.matcher(query.code()).replaceAll(found -> {
@@ -145,7 +144,8 @@ public final class Database implements AutoCloseable {
                             .matcher(query.code())
                             .results()
                             .noneMatch(common -> query.plain(common.group(1)).equalsIgnoreCase(task));
-            OptionalLong newest = isTask ? reads.newestWithRows(task) : OptionalLong.empty();
+            OptionalLong newest =
+                    isTask ? reads.newestWithRows(catalog.table(task).orElseThrow()) : OptionalLong.empty();
             if (newest.isEmpty()) {
                 return "$0";
             }
@@ -182,24 +182,6 @@ public final class Database implements AutoCloseable {
         }
         Matcher named = NAMED_AFTER.matcher(label);
         return named.matches() ? named.group(1) : "?column?";
-    }
-
-    private static PgType typeOf(String name) {
-        return switch (name.replaceFirst("\\(.*\\)", "")) {
-            case "BOOLEAN" -> PgType.BOOL;
-            case "TINYINT", "UTINYINT", "SMALLINT" -> PgType.INT2;
-            case "USMALLINT", "INTEGER" -> PgType.INT4;
-            case "UINTEGER", "BIGINT" -> PgType.INT8;
-            case "UBIGINT", "HUGEINT", "UHUGEINT", "DECIMAL" -> PgType.NUMERIC;
-            case "FLOAT" -> PgType.FLOAT4;
-            case "DOUBLE" -> PgType.FLOAT8;
-            case "DATE" -> PgType.DATE;
-            case "TIME" -> PgType.TIME;
-            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS" -> PgType.TIMESTAMP;
-            case "TIMESTAMP WITH TIME ZONE" -> PgType.TIMESTAMPTZ;
-            case "INTERVAL" -> PgType.INTERVAL;
-            default -> PgType.TEXT;
-        };
     }
 
     /** Any thread may call it, and should until the query has ended. */

@@ -1,5 +1,6 @@
 package io.surety.postgres.engine;
 
+import io.surety.postgres.wire.PgType;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -34,5 +35,32 @@ final class Plans {
 
     static JsonNode valueOf(JsonNode constant) {
         return constant.at("/value/value");
+    }
+
+    static JsonNode fullTypeOf(JsonNode term) {
+        return term.has("return_type") ? term.path("return_type") : term.at("/value/type");
+    }
+
+    static String typeOf(JsonNode term) {
+        return text(fullTypeOf(term), "id");
+    }
+
+    /** What a type of DuckDB's travels as. */
+    static PgType pgType(String name) {
+        return switch (name.replaceFirst("\\(.*\\)", "")) {
+            case "BOOLEAN" -> PgType.BOOL;
+            case "TINYINT", "UTINYINT", "SMALLINT" -> PgType.INT2;
+            case "USMALLINT", "INTEGER" -> PgType.INT4;
+            case "UINTEGER", "BIGINT" -> PgType.INT8;
+            case "UBIGINT", "HUGEINT", "UHUGEINT", "DECIMAL" -> PgType.NUMERIC;
+            case "FLOAT" -> PgType.FLOAT4;
+            case "DOUBLE" -> PgType.FLOAT8;
+            case "DATE" -> PgType.DATE;
+            case "TIME" -> PgType.TIME;
+            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS" -> PgType.TIMESTAMP;
+            case "TIMESTAMP WITH TIME ZONE" -> PgType.TIMESTAMPTZ;
+            case "INTERVAL" -> PgType.INTERVAL;
+            default -> PgType.TEXT;
+        };
     }
 }

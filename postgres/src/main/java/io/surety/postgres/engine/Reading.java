@@ -3,6 +3,7 @@ package io.surety.postgres.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.postgres.link.ResultSource;
+import io.surety.postgres.link.ResultSource.Task;
 import io.surety.postgres.link.Slice;
 import io.surety.postgres.link.TaskTable;
 import io.surety.postgres.wire.SqlFailure;
@@ -24,7 +25,7 @@ public final class Reading implements AutoCloseable {
     private static final int MAX_OPEN = 32;
 
     private final ResultSource source;
-    private final Map<String, Long> newest = new HashMap<>();
+    private final Map<String, Task> tasks = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
     private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
     private volatile @Nullable SqlFailure stopped;
@@ -37,13 +38,14 @@ public final class Reading implements AutoCloseable {
         return source.tables();
     }
 
-    private long newest(String task) {
-        return newest.computeIfAbsent(task, source::newest);
+    private Task task(TaskTable table) {
+        return tasks.computeIfAbsent(table.name(), _ -> source.find(table));
     }
 
     /** The window_end of a task's newest result, if that has any rows. */
-    OptionalLong newestWithRows(String task) {
-        long last = newest(task);
+    OptionalLong newestWithRows(TaskTable table) {
+        Task task = task(table);
+        long last = task.newest();
         byte[] line = lines(task, last == ResultSource.NONE ? List.of() : List.of(new Slice(last, last, List.of())))
                 .get();
         boolean hasRows = line.length > 0 && !new String(line, UTF_8).endsWith("\"rows\":[]}\n");
@@ -53,17 +55,17 @@ public final class Reading implements AutoCloseable {
 
     /** Settles what every scan of a table reads, and refuses a range that is no longer retained. */
     void want(TaskTable table, List<Box> boxes) {
-        long last = newest(table.name());
+        long last = task(table).newest();
         // With no start, a range is of whatever is retained, so long as its end is.
         boxes.stream()
                 .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
                 .filter(needed -> needed < last)
                 .min()
-                .ifPresent(needed -> requireRetained(table.name(), needed));
+                .ifPresent(needed -> requireRetained(task(table), needed));
         slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
     }
 
-    private void requireRetained(String task, long from) {
+    private void requireRetained(Task task, long from) {
         try {
             source.requireRetained(task, from);
         } catch (SqlFailure failure) {
@@ -74,11 +76,11 @@ public final class Reading implements AutoCloseable {
         }
     }
 
-    Supplier<byte[]> lines(String task) {
-        return lines(task, Objects.requireNonNull(slices.get(task), "the plan did not show this scan"));
+    Supplier<byte[]> lines(TaskTable table) {
+        return lines(task(table), Objects.requireNonNull(slices.get(table.name()), "the plan did not show this scan"));
     }
 
-    private Supplier<byte[]> lines(String task, List<Slice> wanted) {
+    private Supplier<byte[]> lines(Task task, List<Slice> wanted) {
         Iterator<Slice> rest = wanted.iterator();
         return new Supplier<>() {
             private ResultSource.@Nullable Lines current;

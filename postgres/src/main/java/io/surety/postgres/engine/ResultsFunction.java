@@ -48,7 +48,7 @@ record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
         List<TableColumn> wanted = LongStream.range(0, call.getColumnCount())
                 .mapToObj(place -> all.get((int) call.getColumnIndex(place)))
                 .toList();
-        return new Scan(table, wanted, reading.get().lines(table.name()));
+        return new Scan(table, wanted, reading.get().lines(table));
     }
 
     @Override

@@ -78,13 +78,23 @@ final class Sandbox implements AutoCloseable {
         }
     }
 
-    /** Goes by DuckDB's own parser, so no spelling can mean one thing here and another when it runs. */
-    void requireOnlyReads(String sql) throws SQLException {
-        JsonNode statements = serialized("json_serialize_sql(?::text)", sql).path("statements");
+    /** A client's query in DuckDB's SQL, if it only reads. Goes by DuckDB's own parser, so no spelling can mean one thing here and another when it runs. */
+    String checked(SqlText query) throws SQLException {
+        String sql = Dialect.translate(query);
+        JsonNode statements = syntax(sql).path("statements");
         if (statements.size() != 1) {
             throw Database.readOnly();
         }
         Plans.within(statements).forEach(Sandbox::requireKnownTable);
+        return sql;
+    }
+
+    JsonNode syntax(String sql) throws SQLException {
+        return serialized("json_serialize_sql(?::text)", sql);
+    }
+
+    String spell(JsonNode syntax) throws SQLException {
+        return call("json_deserialize_sql(?::json)", syntax.toString());
     }
 
     private static void requireKnownTable(JsonNode node) {
@@ -101,14 +111,18 @@ final class Sandbox implements AutoCloseable {
                 .path("plans");
     }
 
-    private JsonNode serialized(String call, String sql) throws SQLException {
-        JsonNode tree = prepared("SELECT " + call, statement -> {
-            statement.setString(1, sql);
+    private String call(String call, String argument) throws SQLException {
+        return prepared("SELECT " + call, statement -> {
+            statement.setString(1, argument);
             try (ResultSet row = statement.executeQuery()) {
                 row.next();
-                return Scan.READER.readTree(row.getString(1));
+                return row.getString(1);
             }
         });
+    }
+
+    private JsonNode serialized(String call, String sql) throws SQLException {
+        JsonNode tree = Scan.READER.readTree(call(call, sql));
         if (tree.path("error").asBoolean(false)) {
             String message = tree.path("error_message").asString("");
             throw message.startsWith("Only SELECT")

@@ -1,8 +1,6 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.link.TaskTable;
-import io.surety.postgres.wire.SqlState;
-import io.surety.protocol.Column;
 import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -28,7 +26,6 @@ final class Scan {
             .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-    private final TaskTable table;
     private final List<TableColumn> wanted;
     private final Supplier<byte[]> lines;
     /** For each cell of a row, which of the wanted columns it is, or -1. */
@@ -41,7 +38,6 @@ final class Scan {
 
     /** {@code lines} gives whole lines, and none once there are no more. */
     Scan(TaskTable table, List<TableColumn> wanted, Supplier<byte[]> lines) {
-        this.table = table;
         this.wanted = wanted;
         this.lines = lines;
         places = IntStream.range(0, table.columns().size())
@@ -88,13 +84,6 @@ final class Scan {
         for (String field = parser.nextName(); !field.equals("rows"); field = parser.nextName()) {
             parser.nextToken();
             head.set(field, READER.readTree(parser));
-        }
-        if (!head.path("columns")
-                .valueStream()
-                .map(JsonNode::asString)
-                .toList()
-                .equals(table.columns().stream().map(Column::name).toList())) {
-            throw SqlState.UNAVAILABLE.because("the task " + table.name() + " has just been replaced; try again");
         }
         for (int place = 0; place < common.length; place++) {
             TableColumn column = wanted.get(place);

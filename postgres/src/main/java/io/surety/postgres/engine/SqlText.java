@@ -34,7 +34,7 @@ public record SqlText(String code, List<String> quoted) {
             Pattern.DOTALL);
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern INDEX = Pattern.compile("(['\"])(\\d+)\\1");
-    private static final Pattern PARAMETER = Pattern.compile("(?<![\\w$])\\$([1-9]\\d{0,3})\\b");
+    static final Pattern PARAMETER = Pattern.compile("(?<![\\w$])\\$([1-9]\\d{0,4})\\b");
 
     /** The statements in some SQL, without empty ones. */
     public static List<SqlText> split(String sql) {

@@ -63,7 +63,7 @@ record TableColumn(String name, ColumnType type, int cell, String pointer) {
             case DECIMAL -> {
                 // A sum may use all of a long, which has a nineteenth digit.
                 try (DuckDBLogicalType decimal =
-                        DuckDBLogicalType.decimal(type.precision() < 18 ? 18 : 38, type.scale())) {
+                        DuckDBLogicalType.decimal(type.precision() < 18 ? 18 : 19, type.scale())) {
                     table.addResultColumn(name, decimal);
                 }
             }

@@ -2,6 +2,7 @@ package io.surety.postgres.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import io.surety.query.Json;
@@ -22,18 +23,16 @@ import org.apache.commons.io.IOUtils;
 public record RemoteResults(Path socket) implements ResultSource {
     private static final int FAILED = -1;
 
-    enum Verb {
-        TABLES,
-        NEWEST,
-        RETAINED,
-        READ
-    }
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    sealed interface Call {}
 
-    record Call(Verb verb, String task, Slice slice) {
-        static Call of(Verb verb, String task, long from) {
-            return new Call(verb, task, new Slice(from, from, List.of()));
-        }
-    }
+    record Tables() implements Call {}
+
+    record Find(TaskTable table) implements Call {}
+
+    record Retained(Task task, long from) implements Call {}
+
+    record Read(Task task, Slice slice) implements Call {}
 
     /** The other end. */
     public static void serve(ServerSocketChannel socket, ResultSource source) {
@@ -49,15 +48,15 @@ public record RemoteResults(Path socket) implements ResultSource {
     }
 
     private static void answer(Call call, ResultSource source, DataOutputStream out) throws IOException {
-        switch (call.verb) {
-            case TABLES -> send(out, Json.MAPPER.writeValueAsBytes(source.tables()));
-            case NEWEST -> send(out, Json.MAPPER.writeValueAsBytes(source.newest(call.task)));
-            case RETAINED -> {
-                source.requireRetained(call.task, call.slice.from());
+        switch (call) {
+            case Tables _ -> send(out, Json.MAPPER.writeValueAsBytes(source.tables()));
+            case Find(TaskTable table) -> send(out, Json.MAPPER.writeValueAsBytes(source.find(table)));
+            case Retained(Task task, long from) -> {
+                source.requireRetained(task, from);
                 send(out, new byte[0]);
             }
-            case READ -> {
-                try (Lines lines = source.read(call.task, call.slice)) {
+            case Read(Task task, Slice slice) -> {
+                try (Lines lines = source.read(task, slice)) {
                     byte[] piece;
                     do {
                         piece = lines.next();
@@ -86,22 +85,22 @@ public record RemoteResults(Path socket) implements ResultSource {
 
     @Override
     public List<TaskTable> tables() {
-        return List.of(Json.MAPPER.readValue(ask(Call.of(Verb.TABLES, "", 0)), TaskTable[].class));
+        return List.of(Json.MAPPER.readValue(ask(new Tables()), TaskTable[].class));
     }
 
     @Override
-    public long newest(String task) {
-        return Json.MAPPER.readValue(ask(Call.of(Verb.NEWEST, task, 0)), Long.class);
+    public Task find(TaskTable table) {
+        return Json.MAPPER.readValue(ask(new Find(table)), Task.class);
     }
 
     @Override
-    public void requireRetained(String task, long from) {
-        var _ = ask(Call.of(Verb.RETAINED, task, from));
+    public void requireRetained(Task task, long from) {
+        var _ = ask(new Retained(task, from));
     }
 
     @Override
-    public Lines read(String task, Slice slice) {
-        return open(new Call(Verb.READ, task, slice));
+    public Lines read(Task task, Slice slice) {
+        return open(new Read(task, slice));
     }
 
     private byte[] ask(Call call) {

@@ -9,14 +9,21 @@ public interface ResultSource {
 
     List<TaskTable> tables();
 
-    /** The window_end of a task's newest result. */
-    long newest(String task);
+    /**
+     * One declaration of a task. Calls that name it fail once another has its name.
+     *
+     * @param newest the window_end of its newest result when it was found
+     */
+    record Task(String name, long id, long newest) {}
+
+    /** Throws if the task of that name no longer is what the table says. */
+    Task find(TaskTable table);
 
     /** Throws if any result from this window_end on has been dropped. */
-    void requireRetained(String task, long from);
+    void requireRetained(Task task, long from);
 
     /** The slice must not go past the newest result. */
-    Lines read(String task, Slice slice);
+    Lines read(Task task, Slice slice);
 
     /** Results in the form that subscribers get. */
     interface Lines extends AutoCloseable {

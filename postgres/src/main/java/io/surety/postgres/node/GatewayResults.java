@@ -9,6 +9,7 @@ import io.surety.postgres.link.Slice;
 import io.surety.postgres.link.TaskTable;
 import io.surety.postgres.wire.SqlState;
 import io.surety.protocol.HashRange;
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.server.request.Failures;
@@ -36,18 +37,28 @@ record GatewayResults(Gateway gateway) implements ResultSource {
     }
 
     @Override
-    public long newest(String task) {
-        JsonNode from = startOf(task, null);
-        return from.isNumber() ? from.longValue() : NONE;
+    public Task find(TaskTable table) {
+        JsonNode start = startOf(table.name(), null, null);
+        // Asked after the id was: if this is yet another task, nothing can be read under that id.
+        if (!tables().contains(table)) {
+            throw SqlState.UNAVAILABLE.because("the task " + table.name() + " has just been replaced; try again");
+        }
+        long id = ScopedId.resolve(
+                gateway.clusterId(),
+                Long.parseUnsignedLong(start.path("task_id").asString(), 16));
+        return new Task(
+                table.name(),
+                id,
+                start.path("from").isNumber() ? start.path("from").longValue() : NONE);
     }
 
     @Override
-    public void requireRetained(String task, long from) {
-        var _ = startOf(task, from);
+    public void requireRetained(Task task, long from) {
+        var _ = startOf(task.name(), task.id(), from);
     }
 
     /** Where a subscription would start. This one ends before any result, so none is read. */
-    private JsonNode startOf(String task, @Nullable Long from) {
+    private JsonNode startOf(String task, @Nullable Long id, @Nullable Long from) {
         ResultQuery query = new ResultQuery(
                 from,
                 Long.MIN_VALUE,
@@ -57,7 +68,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
                 List.of(),
                 false,
                 HashRange.ALL,
-                new ResultQuery.Tracking(gateway.clusterId(), null, true));
+                new ResultQuery.Tracking(gateway.clusterId(), id, true));
         Subscription subscription = told(() -> await(gateway.subscribe(task, query)));
         try {
             return Json.MAPPER.readTree(told(() -> await(subscription.next()))).path("from");
@@ -67,7 +78,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
     }
 
     @Override
-    public Lines read(String task, Slice slice) {
+    public Lines read(Task task, Slice slice) {
         return new Lines() {
             private volatile @Nullable Subscription subscription;
 
@@ -82,8 +93,16 @@ record GatewayResults(Gateway gateway) implements ResultSource {
                 for (long from = slice.from(); ; ) {
                     try {
                         ResultQuery query = new ResultQuery(
-                                from, slice.until(), ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, slice.key(), true);
-                        Subscription begun = await(gateway.subscribe(task, query.inBackground()));
+                                from,
+                                slice.until(),
+                                ResultQuery.Rows.ALL,
+                                Long.MAX_VALUE,
+                                1,
+                                slice.key(),
+                                true,
+                                HashRange.ALL,
+                                new ResultQuery.Tracking(gateway.clusterId(), task.id(), false));
+                        Subscription begun = await(gateway.subscribe(task.name(), query.inBackground()));
                         subscription = begun;
                         return await(begun.next());
                     } catch (ResultsGoneException gone) {

@@ -2,12 +2,11 @@ package io.surety.postgres.session;
 
 import io.surety.postgres.engine.Database;
 import io.surety.postgres.engine.SqlText;
+import io.surety.postgres.link.TaskTable;
 import io.surety.postgres.wire.Cells;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Outgoing;
-import io.surety.postgres.wire.PgType;
 import io.surety.postgres.wire.Request;
-import io.surety.postgres.wire.SqlState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
@@ -24,16 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class Portal {
     final SqlText text;
     private final Request.Formats formats;
-    private final @Nullable List<Field> promised;
+    private final Promise promise;
     private final Queue<byte[]> rows = new ArrayDeque<>();
     private List<Field> fields = List.of();
+    private List<TaskTable> tables = List.of();
     private boolean answered;
 
-    /** {@code promised} are the columns that the client was told of, if any. */
-    Portal(SqlText text, Request.Formats formats, @Nullable List<Field> promised) {
+    Portal(SqlText text, Request.Formats formats, Promise promise) {
         this.text = text;
         this.formats = formats;
-        this.promised = promised;
+        this.promise = promise;
     }
 
     /** Runs it, if it is a query that has not run. */
@@ -45,9 +44,7 @@ final class Portal {
             database.run(text, new Database.Rows() {
                 @Override
                 public void begin(List<Field> actual) {
-                    if (promised != null && !typesOf(promised).equals(typesOf(actual))) {
-                        throw SqlState.NOT_SUPPORTED.because("cached plan must not change result type");
-                    }
+                    tables = database.tables();
                     fields = actual;
                 }
 
@@ -64,10 +61,6 @@ final class Portal {
         });
     }
 
-    private static List<PgType> typesOf(List<Field> columns) {
-        return columns.stream().map(Field::type).toList();
-    }
-
     private byte[] encode(@Nullable Object[] row, ZoneId zone) {
         Outgoing message = new Outgoing('D').int16(row.length);
         for (int index = 0; index < row.length; index++) {
@@ -81,11 +74,13 @@ final class Portal {
     }
 
     Outgoing describe() {
+        promise.make(fields, tables);
         return Field.describe(fields, formats);
     }
 
     /** Sends so many rows, or with 0 all, and returns the message that follows them. */
     Outgoing send(int maxRows, OutputStream out) throws IOException {
+        promise.require(fields, tables);
         int sent = 0;
         for (; !rows.isEmpty() && (maxRows <= 0 || sent < maxRows); sent++) {
             out.write(rows.remove());

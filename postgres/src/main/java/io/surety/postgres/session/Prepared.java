@@ -1,23 +1,24 @@
 package io.surety.postgres.session;
 
+import io.surety.postgres.engine.Database;
+import io.surety.postgres.engine.ParameterTypes;
 import io.surety.postgres.engine.SqlText;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.Outgoing;
-import io.surety.postgres.wire.PgType;
 import io.surety.postgres.wire.Request;
 import io.surety.postgres.wire.SqlState;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A statement that awaits its parameters. */
 final class Prepared {
     private final SqlText text;
     private final List<Integer> types;
-    private @Nullable List<Field> described;
+    private final Promise promise = new Promise();
 
     Prepared(SqlText text, List<Integer> given) {
         this.text = text;
@@ -30,25 +31,33 @@ final class Prepared {
         List<Field> fields = !Commands.isQuery(text)
                 ? List.of()
                 : queries.run((database, _) -> {
-                    List<PgType> inferred = types.contains(0) ? database.parameters(text) : List.of();
-                    for (int index = 0; index < inferred.size(); index++) {
-                        if (types.get(index) == 0) {
-                            types.set(index, inferred.get(index).oid);
-                        }
-                    }
-                    return database.fields(
+                    settleTypes(database);
+                    List<Field> columns = database.fields(
                             text.bound(types.stream().map(Literals::sample).toList()));
+                    promise.make(columns, database.tables());
+                    return columns;
                 });
-        described = fields;
         Outgoing parameters = new Outgoing('t').int16(types.size());
         types.forEach(parameters::int32);
         return List.of(parameters, Field.describe(fields, Request.Formats.TEXT));
     }
 
-    Portal bind(Request.Bind request) {
+    private void settleTypes(Database database) throws SQLException {
+        if (types.contains(0)) {
+            Collections.copy(types, database.parameters(text, types));
+        }
+    }
+
+    Portal bind(Request.Bind request, Queries queries) {
         if (request.values().size() != types.size()) {
             throw SqlState.PROTOCOL_VIOLATION.because("the statement has " + types.size() + " parameters, not "
                     + request.values().size());
+        }
+        if (Commands.isQuery(text) && ParameterTypes.areNeeded(text, types)) {
+            var _ = queries.run((database, _) -> {
+                settleTypes(database);
+                return types;
+            });
         }
         List<String> constants = IntStream.range(0, types.size())
                 .mapToObj(index -> Literals.of(
@@ -56,6 +65,6 @@ final class Prepared {
                         request.formats().isBinary(index),
                         request.values().get(index)))
                 .toList();
-        return new Portal(text.bound(constants), request.results(), described);
+        return new Portal(text.bound(constants), request.results(), promise);
     }
 }

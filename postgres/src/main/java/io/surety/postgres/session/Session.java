@@ -69,7 +69,7 @@ final class Session implements AutoCloseable {
                 send(new Outgoing('1'));
             }
             case Request.Bind bind -> {
-                Portal portal = statements.get(bind.statement()).bind(bind);
+                Portal portal = statements.get(bind.statement()).bind(bind, queries);
                 portals.put(bind.portal(), portal, portal.text.bytes());
                 send(new Outgoing('2'));
             }
@@ -96,7 +96,7 @@ final class Session implements AutoCloseable {
     private void simple(String sql) throws IOException {
         List<SqlText> all = SqlText.split(sql);
         for (SqlText text : all.isEmpty() ? List.of(SqlText.of("")) : all) {
-            portals.put("", new Portal(commands.expand(text), Request.Formats.TEXT, null), 0);
+            portals.put("", new Portal(commands.expand(text), Request.Formats.TEXT, new Promise()), 0);
             Portal portal = answered("");
             if (Commands.isQuery(portal.text)) {
                 send(portal.describe());

@@ -2,6 +2,7 @@ package io.surety.postgres.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -15,7 +16,11 @@ import java.util.regex.Pattern;
 /** Turns parameters into SQL constants, so that the planner sees which slides and keys they ask for. */
 public final class Literals {
     private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]|\\\\.)*+)\"|[^,\\s][^,]*+", Pattern.DOTALL);
-    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
+    private static final Pattern NUMBER =
+            Pattern.compile("[-+]?(\\d{1,999}+\\.?\\d{0,999}+|\\.\\d{1,999}+)([eE][-+]?\\d{1,4}+)?");
+
+    /** Of a decimal in DuckDB. */
+    public static final int MAX_DIGITS = 38;
 
     private Literals() {}
 
@@ -50,14 +55,31 @@ public final class Literals {
 
     /** Stands for any parameter of a type, where only the types of the answer are wanted. */
     public static String sample(int oid) {
-        String absent = of(oid, false, Optional.empty());
-        // A bare NULL would be taken for an integer.
-        return absent.equals("NULL") ? "'1'" : absent;
+        PgType type = PgType.find(oid).orElse(PgType.TEXT);
+        // DuckDB takes whatever is computed from a NULL for an integer.
+        String value = constant(
+                switch (type) {
+                    case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00";
+                    case INTERVAL -> "1 second";
+                    default -> "1";
+                },
+                type);
+        return oid == type.arrayOid ? "ARRAY[" + value + "]" : value;
     }
 
     private static String constant(String text, PgType type) {
-        // A bare number keeps its own scale.
-        return type == PgType.NUMERIC && NUMBER.matcher(text).matches() ? "(" + text + ")" : cast(quote(text), type);
+        if (type != PgType.NUMERIC) {
+            return cast(quote(text), type);
+        } else if (!NUMBER.matcher(text.strip()).matches()) {
+            throw SqlState.BAD_DATA.because("a numeric must be a number of ordinary size");
+        }
+        // A bare 4 would be an integer, and a bare NUMERIC has three places.
+        BigDecimal number = new BigDecimal(text.strip());
+        int places = Math.max(0, number.scale());
+        int digits = Math.max(1, number.precision() - number.scale()) + places;
+        return digits > MAX_DIGITS
+                ? cast(quote(text), PgType.FLOAT8)
+                : "CAST('" + number.toPlainString() + "' AS DECIMAL(" + digits + "," + places + "))";
     }
 
     /** Text is left to take the type of what it is compared with. */

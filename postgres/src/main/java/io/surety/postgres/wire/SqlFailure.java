@@ -28,12 +28,15 @@ public final class SqlFailure extends RuntimeException {
     }
 
     private byte[] encode(String severity) {
-        return new Outgoing('E')
+        Outgoing message = new Outgoing('E')
                 .text("S" + severity)
                 .text("V" + severity)
                 .text("C" + state.code)
-                .text("M" + detail())
-                .int8(0)
-                .toBytes();
+                .text("M" + detail());
+        if (state == SqlState.STALE_STATEMENT) {
+            // By the name of this routine of PostgreSQL's, drivers know to prepare the statement again.
+            message.text("RRevalidateCachedQuery");
+        }
+        return message.int8(0).toBytes();
     }
 }

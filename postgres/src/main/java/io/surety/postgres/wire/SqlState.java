@@ -4,6 +4,7 @@ package io.surety.postgres.wire;
 public enum SqlState {
     PROTOCOL_VIOLATION("08P01"),
     NOT_SUPPORTED("0A000"),
+    STALE_STATEMENT("0A000"),
     BAD_DATA("22000"),
     BAD_VALUE("22023"),
     READ_ONLY("25006"),

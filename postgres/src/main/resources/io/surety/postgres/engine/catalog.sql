@@ -88,7 +88,7 @@ CREATE MACRO date_bin(width, moment, origin) AS
   to_timestamp(floor((epoch(moment) - epoch(origin::timestamptz)) / epoch(width::interval)) * epoch(width::interval) + epoch(origin::timestamptz));
 
 -- These hide DuckDB's own, which would silently answer otherwise than PostgreSQL. Its parser turns operators into them.
-CREATE MACRO pg_divisor(b) AS CASE WHEN b = 0 THEN error('division by zero') ELSE b END;
+CREATE MACRO pg_divisor(b) AS CASE WHEN b::double = 0 THEN error('division by zero') ELSE b END;
 CREATE MACRO "//"(a, b) AS system.main."//"(a, pg_divisor(b));
 CREATE MACRO "%"(a, b) AS system.main."%"(a, pg_divisor(b));
 CREATE MACRO mod(a, b) AS a % b;
@@ -102,3 +102,9 @@ CREATE MACRO "!~~*"(given, pattern) AS NOT given ILIKE pattern;
 
 -- For Dialect.java. Parts of a time are decimals, so that dividing one keeps the fraction. With no part named, it is the seconds.
 CREATE MACRO "extract"(part, moment) AS date_part(part, moment)::decimal(18), (moment) AS microsecond(moment) * 0.000001;
+
+-- For Repairs.java. DuckDB works these out on the local calendar, in which an hour may come twice or not at all.
+CREATE MACRO pg_elapsed(later, earlier) AS make_timestamp(epoch_us(later)) - make_timestamp(epoch_us(earlier));
+CREATE MACRO pg_trunc(part, moment) AS CASE
+  WHEN date_trunc(part, timestamp '2000-01-01 01:00:00') <= timestamp '2000-01-01' THEN date_trunc(part, moment)
+  ELSE make_timestamptz(epoch_us(moment) - epoch_us(moment::timestamp) + epoch_us(date_trunc(part, moment::timestamp))) END;

@@ -1,0 +1,90 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.Plans.is;
+
+import java.sql.SQLException;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A query as DuckDB parses it, to be changed. */
+final class Syntax {
+    static final String PLACE = "query_location";
+
+    private final Sandbox sandbox;
+    private final String sql;
+    private final JsonNode original;
+    private final JsonNode tree;
+
+    Syntax(String sql, Sandbox sandbox) throws SQLException {
+        this.sandbox = sandbox;
+        this.sql = sql;
+        original = sandbox.syntax(sql);
+        tree = original.deepCopy();
+    }
+
+    List<JsonNode> calls(String function) {
+        return calls(function, tree);
+    }
+
+    private static List<JsonNode> calls(String function, JsonNode scope) {
+        return Plans.within(scope)
+                .filter(node -> is(node, "function_name", function))
+                .toList();
+    }
+
+    /** The call that a plan's term was made of, and its twins in that SELECT: a plan has what is grouped by only once. */
+    List<JsonNode> callsBehind(JsonNode term) {
+        String function = Plans.text(term, "name");
+        for (JsonNode select : Plans.within(tree)
+                .filter(node -> is(node, "type", "SELECT_NODE"))
+                .toList()
+                .reversed()) {
+            List<JsonNode> calls = calls(function, select);
+            for (JsonNode call : calls) {
+                if (call.path(PLACE).equals(term.path(PLACE))) {
+                    JsonNode meaning = meaningOf(call);
+                    return calls.stream()
+                            .filter(other -> meaningOf(other).equals(meaning))
+                            .toList();
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private static JsonNode meaningOf(JsonNode term) {
+        JsonNode copy = term.deepCopy();
+        Plans.within(copy)
+                .filter(JsonNode::isObject)
+                .forEach(node -> ((ObjectNode) node).remove(List.of(PLACE, "alias")));
+        return copy;
+    }
+
+    /** Puts some SQL in a term's place. There {@code it} is that term, and {@code a} and {@code b} are its first arguments. */
+    void replace(JsonNode term, String template) throws SQLException {
+        ObjectNode node = (ObjectNode) term;
+        ObjectNode made = (ObjectNode) sandbox.syntax("select " + template).at("/statements/0/node/select_list/0");
+        String alias = Plans.text(node, "alias");
+        node.put("alias", "");
+        Plans.within(made)
+                .filter(part -> is(part, "class", "COLUMN_REF"))
+                .toList()
+                .forEach(part -> {
+                    String name = part.at("/column_names/0").asString();
+                    JsonNode given =
+                            name.equals("it") ? node : node.path("children").path(name.charAt(0) - 'a');
+                    ((ObjectNode) part).removeAll().setAll((ObjectNode) given);
+                });
+        node.removeAll().setAll(made).put("alias", alias);
+    }
+
+    /** Inner terms come before those that hold them, which is the order to replace them in. */
+    List<JsonNode> terms() {
+        return Plans.within(tree).filter(node -> node.has("class")).toList().reversed();
+    }
+
+    String spell() throws SQLException {
+        return tree.equals(original) ? sql : sandbox.spell(tree);
+    }
+}
