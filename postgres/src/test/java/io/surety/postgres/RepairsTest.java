@@ -34,7 +34,7 @@ class RepairsTest extends Fixture {
             count(*) filter (where date_trunc('minute', t) <> t) | 0
             count(distinct date_trunc('day', t)) | 2
             extract(epoch from max(t) - min(t)) | 107100
-            max(t) - '2023-10-28 12:00:00Z' | 1 day 05:45:00
+            max(t) - timestamptz '2023-10-28 12:00:00Z' | 1 day 05:45:00
             """)
     void timeGoesOnEvenlyWhenTheClocksChange(String term, String answer) throws SQLException {
         ask("set time zone 'Europe/Berlin'");

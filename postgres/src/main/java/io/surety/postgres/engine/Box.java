@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rows between two inclusive window_ends that have these values, by column. A filter lets through some boxes at most. */
 record Box(long from, long until, Map<Integer, String> values) {
@@ -22,22 +24,39 @@ record Box(long from, long until, Map<Integer, String> values) {
     /** For each key the node goes through the results again, so with more it is cheaper to read all rows once. */
     private static final int MAX_KEYS = 4;
 
+    static Box between(long from, long until) {
+        return new Box(from, until, Map.of());
+    }
+
+    /** Its range alone, moved. An end that is open or unclear stays so. */
+    Box later(long seconds) {
+        return between(from <= UNCLEAR.from ? from : from + seconds, until == ALL.until ? until : until + seconds);
+    }
+
+    static List<Box> either(List<Box> some, List<Box> others) {
+        return Stream.concat(some.stream(), others.stream()).distinct().toList();
+    }
+
     /** At least the rows that are in both. */
     static List<Box> both(List<Box> some, List<Box> others) {
         if ((long) some.size() * others.size() > MAX_BOXES) {
-            return both(List.of(around(some)), List.of(around(others)));
+            return both(around(some), around(others));
         }
         return some.stream()
                 .flatMap(one -> others.stream().map(one::within))
                 .filter(box -> box.from <= box.until)
+                .distinct()
                 .toList();
     }
 
-    private static Box around(List<Box> boxes) {
-        return new Box(
-                boxes.stream().mapToLong(Box::from).min().orElseThrow(),
-                boxes.stream().mapToLong(Box::until).max().orElseThrow(),
-                Map.of());
+    /** Those with no start are kept apart, or they would hide how far back the others reach. */
+    private static List<Box> around(List<Box> boxes) {
+        return List.copyOf(boxes.stream()
+                .collect(Collectors.toMap(
+                        box -> box.from == ALL.from,
+                        box -> box,
+                        (one, other) -> between(Math.min(one.from, other.from), Math.max(one.until, other.until))))
+                .values());
     }
 
     private Box within(Box other) {

@@ -124,7 +124,9 @@ public final class Database implements AutoCloseable {
                 plans.addAll(sandbox.plans(sandbox.checked(new SqlText(inlined, query.quoted())), true)
                         .values());
             }
-            PlanFilters.wanted(plans)
+            PlanFilters.wanted(
+                            plans,
+                            task -> reads.newestWithRows(catalog.table(task).orElseThrow()))
                     .forEach((task, boxes) -> reads.want(catalog.table(task).orElseThrow(), boxes));
             if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(

@@ -4,14 +4,18 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 import static io.surety.postgres.engine.Plans.typeOfConstant;
 
+import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -24,60 +28,104 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param input the operator whose columns the conditions refer to
  */
-record PlanFilters(JsonNode input) {
-    private static final List<Box> ALL = List.of(Box.ALL);
-    private static final List<Box> UNCLEAR = List.of(Box.UNCLEAR);
+record PlanFilters(Operator input) {
+    static final List<Box> ALL = List.of(Box.ALL);
+    static final List<Box> UNCLEAR = List.of(Box.UNCLEAR);
     private static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
     private static final BigDecimal FAR_SECONDS = BigDecimal.valueOf(1L << 40);
 
-    /** A range of what one of these makes of a time is a range of time, which a range of its hour or weekday is not. */
-    private static final Pattern KEEPS_ORDER = Pattern.compile(
-            "timezone|epoch.*|to_timestamp|date_trunc|time_bucket|age|year|floor|ceil|ceiling|round|trunc|[-+*/]+");
+    /** What these make of a time comes round again, so a condition on it asks for no range. Any other may. */
+    private static final Pattern RECURS = Pattern.compile(
+            "%|(micro|milli)?second|minute|hour|day(of\\w+)?|isodow|dow|doy|week(day|ofyear)?|month|quarter|dayname|monthname|isfinite");
+
+    /** A format of strftime that shows no year. */
+    private static final Pattern RECURRING_FORMAT = Pattern.compile("(?:[^%]|%-?[aAbBdfgHIjmMpSuwzZ])*+");
 
     /** By task. */
-    static Map<String, List<Box>> wanted(List<JsonNode> plans) {
+    static Map<String, List<Box>> wanted(List<JsonNode> plans, Function<String, OptionalLong> newest) {
         Map<String, List<Box>> wanted = new HashMap<>();
-        plans.forEach(plan -> visit(plan, ALL, wanted));
+        plans.forEach(plan -> visit(new Operator(plan, null, newest), ALL, wanted));
         return wanted;
     }
 
-    private static void visit(JsonNode operator, List<Box> used, Map<String, List<Box>> wanted) {
-        if (isScan(operator)) {
-            wanted.computeIfAbsent(operator.at("/parameters/0/value").asString(""), _ -> new ArrayList<>())
-                    .addAll(used);
+    private static void visit(Operator step, List<Box> used, Map<String, List<Box>> wanted) {
+        if (step.isScan()) {
+            wanted.computeIfAbsent(step.task(), _ -> new ArrayList<>()).addAll(used);
         }
-        JsonNode children = operator.path("children");
-        for (int side = 0; side < children.size(); side++) {
-            JsonNode child = children.get(side);
-            List<Box> passing = switch (text(operator, "type")) {
-                case "LOGICAL_FILTER" -> Box.both(used, new PlanFilters(child).all(operator.path("expressions")));
-                case "LOGICAL_PROJECTION" -> used;
+        JsonNode terms = step.node().path("expressions");
+        for (int side = 0; side < step.count("children"); side++) {
+            PlanFilters filters = new PlanFilters(step.child(side));
+            List<Box> passing = switch (step.type()) {
+                case "FILTER" -> Box.both(used, filters.all(terms));
+                case "PROJECTION" -> used;
                 // Others need all rows, and yet the range that is asked of them must be retained.
                 default ->
-                    Stream.concat(new PlanFilters(child).joining(operator, side).stream(), used.stream())
-                            .distinct()
-                            .toList();
+                    asking(Box.either(used, step.isJoin() ? filters.joining(step, side) : filters.aggregating(terms)));
             };
-            visit(child, passing, wanted);
+            visit(step.child(side), passing, wanted);
         }
     }
 
-    private static boolean isScan(JsonNode operator) {
-        return is(operator, "type", "LOGICAL_GET") && is(operator, "name", ResultsFunction.NAME);
+    /** All rows are read, and these must be retained. */
+    private static List<Box> asking(List<Box> ranges) {
+        return Box.either(ALL, ranges);
     }
 
-    /** A join with times that come from no task, such as a subquery's, gives a range, but not before it runs. */
-    private List<Box> joining(JsonNode operator, int side) {
-        boolean byTime = operator.path("conditions")
-                .valueStream()
-                .anyMatch(condition -> followsTime(condition.path(side == 0 ? "left" : "right")));
-        return byTime && Plans.within(operator.path("children").path(1 - side)).noneMatch(PlanFilters::mayGiveResults)
-                ? UNCLEAR
+    /** The ranges that a join's other side asks of this one. */
+    private List<Box> joining(Operator join, int side) {
+        if (join.keepsUnmatched(side)) {
+            return ALL;
+        }
+        List<Box> boxes = join.node().has("condition")
+                ? new PlanFilters(join).passing(join.node().path("condition"))
                 : ALL;
+        for (JsonNode condition : join.node().path("conditions")) {
+            boxes = Box.both(boxes, compared(condition, text(condition, "comparison"), side, join.child(1 - side)));
+        }
+        return boxes;
     }
 
-    private static boolean mayGiveResults(JsonNode operator) {
-        return isScan(operator) || is(operator, "type", "LOGICAL_CTE_REF") || is(operator, "type", "LOGICAL_DELIM_GET");
+    /** An aggregate's FILTER, or a CASE in it, picks rows as a WHERE does. */
+    private List<Box> aggregating(JsonNode calls) {
+        return Plans.within(calls)
+                .flatMap(term -> Stream.of("filter", "filter_expr", "when_expr").map(term::path))
+                .filter(JsonNode::isObject)
+                .flatMap(condition -> passing(condition).stream())
+                .toList();
+    }
+
+    /** The ranges that a comparison asks of one side's time, where the other side is no constant. */
+    private List<Box> compared(JsonNode condition, String comparison, int side, Operator otherInput) {
+        Times.Shifted own = Times.Shifted.of(Plans.side(condition, side));
+        if (!followsTime(own.term()) || comparison.matches("COMPARE_(NOTEQUAL|DISTINCT_FROM)")) {
+            return ALL;
+        }
+        List<Box> times = new Times(-own.seconds()).of(Plans.side(condition, 1 - side), otherInput);
+        int strict = comparison.endsWith("THAN") ? 1 : 0;
+        if (!isTime(own.term())) {
+            return times.equals(ALL) ? ALL : UNCLEAR;
+        } else if (comparison.contains(side == 0 ? "GREATER" : "LESS")) {
+            return times.stream()
+                    .map(box -> Box.between(box.from(), Box.ALL.until()).later(strict))
+                    .toList();
+        } else if (comparison.contains(side == 0 ? "LESS" : "GREATER")) {
+            return times.stream()
+                    .map(box -> box.from() <= Box.UNCLEAR.from() ? box : Box.between(Box.ALL.from(), box.from()))
+                    .toList();
+        }
+        return times;
+    }
+
+    /** The times to which some conditions hold one of the input's columns. */
+    List<Box> rangesOf(int column, JsonNode conditions) {
+        return isTime(column) ? all(conditions) : ALL;
+    }
+
+    boolean isTime(int column) {
+        ObjectNode term =
+                Json.MAPPER.createObjectNode().put("type", "BOUND_REF").put("index", column);
+        term.putObject("return_type").put("id", TIMESTAMPTZ);
+        return isTime(term);
     }
 
     private List<Box> all(Iterable<JsonNode> conditions) {
@@ -116,13 +164,66 @@ record PlanFilters(JsonNode input) {
                                 condition.path("input"),
                                 condition.path("upper"),
                                 condition.path("upper_inclusive").asBoolean(false)));
-            default -> ALL;
+            case "OPERATOR_NOT" -> asking(failing(children.path(0)));
+            case "COMPARE_NOTEQUAL", "COMPARE_DISTINCT_FROM" ->
+                Plans.typeOf(left).equals("BOOLEAN") ? unknown(condition) : ALL;
+            case "COMPARE_NOT_IN" -> ALL;
+            default -> {
+                JsonNode origin = originOf(condition);
+                yield origin == null ? unknown(condition) : asking(below().passing(origin));
+            }
         };
+    }
+
+    /** The ranges that the opposite of a condition asks for. */
+    private List<Box> failing(JsonNode condition) {
+        JsonNode left = condition.path("left");
+        JsonNode right = condition.path("right");
+        Stream<List<Box>> parts = condition.path("children").valueStream().map(this::failing);
+        return switch (text(condition, "type")) {
+            case "CONJUNCTION_AND" -> parts.reduce(List.of(), Box::either);
+            case "CONJUNCTION_OR" -> parts.reduce(ALL, Box::both);
+            case "COMPARE_LESSTHAN" -> ordered(right, left, true);
+            case "COMPARE_LESSTHANOREQUALTO" -> ordered(right, left, false);
+            case "COMPARE_GREATERTHAN" -> ordered(left, right, true);
+            case "COMPARE_GREATERTHANOREQUALTO" -> ordered(left, right, false);
+            case "COMPARE_EQUAL", "COMPARE_IN", "COMPARE_BETWEEN" -> ALL;
+            default -> unknown(condition);
+        };
+    }
+
+    private List<Box> unknown(JsonNode condition) {
+        return followsTime(condition) ? UNCLEAR : ALL;
+    }
+
+    /** The fields of a row such as (window_end, home), or none. */
+    private static List<JsonNode> fieldsOf(JsonNode term) {
+        if (is(term, "expression_class", "BOUND_CAST")) {
+            return fieldsOf(term.path("child"));
+        } else if (typeOfConstant(term).equals("STRUCT")) {
+            return Plans.valueOf(term)
+                    .path("children")
+                    .valueStream()
+                    .<JsonNode>map(value -> Json.MAPPER
+                            .createObjectNode()
+                            .put("type", "VALUE_CONSTANT")
+                            .set("value", value))
+                    .toList();
+        }
+        return is(term, "name", "row") ? term.path("children").valueStream().toList() : List.of();
     }
 
     private List<Box> equal(JsonNode term, JsonNode constant) {
         JsonNode value = Plans.valueOf(constant);
-        if (columnOf(term) >= 0
+        List<JsonNode> fields = fieldsOf(term);
+        List<JsonNode> others = fieldsOf(constant);
+        if (!fields.isEmpty() && fields.size() == others.size()) {
+            return asking(IntStream.range(0, fields.size())
+                    .mapToObj(at -> equal(fields.get(at), others.get(at)))
+                    .reduce(ALL, Box::both));
+        } else if (typeOfConstant(constant).equals("BOOLEAN")) {
+            return asking(value.asBoolean(false) ? passing(term) : failing(term));
+        } else if (columnOf(term) >= 0
                 && Set.of("BIGINT", "VARCHAR").contains(typeOfConstant(constant))
                 && !value.isMissingNode()) {
             return List.of(new Box(Box.ALL.from(), Box.ALL.until(), Map.of(columnOf(term), value.asString())));
@@ -132,10 +233,12 @@ record PlanFilters(JsonNode input) {
 
     private List<Box> ordered(JsonNode low, JsonNode high, boolean orEqual) {
         BigDecimal bound = isTime(low) ? seconds(high) : isTime(high) ? seconds(low) : null;
-        if (bound == null) {
-            boolean isRange = (followsTime(low) && is(high, "type", "VALUE_CONSTANT"))
-                    || (followsTime(high) && is(low, "type", "VALUE_CONSTANT"));
-            return isRange ? UNCLEAR : ALL;
+        if (!fieldsOf(low).isEmpty() && !fieldsOf(high).isEmpty()) {
+            return asking(ordered(fieldsOf(low).getFirst(), fieldsOf(high).getFirst(), true));
+        } else if (bound == null) {
+            ObjectNode pair = Json.MAPPER.createObjectNode().set("left", low).set("right", high);
+            String comparison = orEqual ? "COMPARE_LESSTHANOREQUALTO" : "COMPARE_LESSTHAN";
+            return asking(Box.either(compared(pair, comparison, 0, input), compared(pair, comparison, 1, input)));
         }
         long floor = bound.setScale(0, RoundingMode.FLOOR).longValue();
         long ceiling = bound.setScale(0, RoundingMode.CEILING).longValue();
@@ -150,21 +253,31 @@ record PlanFilters(JsonNode input) {
         return columnOf(is(term, "name", "epoch") ? term.at("/children/0") : term) == TableColumn.TIME;
     }
 
-    /** Whether it is window_end, or rises or falls with it. */
+    /** Whether it depends on window_end, other than by what recurs. */
     private boolean followsTime(JsonNode term) {
-        if (is(term, "expression_class", "BOUND_CAST")) {
-            return !text(term.path("return_type"), "id").matches("TIME( .*)?") && followsTime(term.path("child"));
+        if (is(term, "type", "BOUND_REF")) {
+            JsonNode origin = originOf(term);
+            return origin == null ? columnOf(term) == TableColumn.TIME : below().followsTime(origin);
         }
-        JsonNode origin = originOf(term);
-        if (origin != null) {
-            return below().followsTime(origin);
-        }
-        return KEEPS_ORDER.matcher(text(term, "name")).matches()
-                ? term.path("children").valueStream().anyMatch(this::followsTime)
-                : columnOf(term) == TableColumn.TIME;
+        return !recurs(term) && term.valueStream().anyMatch(this::followsTime);
     }
 
-    private static @Nullable BigDecimal seconds(JsonNode constant) {
+    private static boolean recurs(JsonNode term) {
+        return switch (text(term, "name")) {
+            case "strftime" ->
+                RECURRING_FORMAT
+                        .matcher(Plans.valueOf(term.at("/children/1")).stringValue("%"))
+                        .matches();
+            case "date_part" ->
+                RECURS.matcher(Plans.valueOf(term.at("/children/0")).stringValue(""))
+                        .matches();
+            case "" ->
+                Plans.typeOf(term).matches("TIME( .*)?") || text(term, "type").matches("OPERATOR_IS(_NOT)?_NULL");
+            default -> RECURS.matcher(text(term, "name")).matches();
+        };
+    }
+
+    static @Nullable BigDecimal seconds(JsonNode constant) {
         JsonNode value = Plans.valueOf(constant);
         boolean micros = typeOfConstant(constant).equals(TIMESTAMPTZ);
         return value.isNumber()
@@ -184,17 +297,18 @@ record PlanFilters(JsonNode input) {
             return below().columnOf(origin);
         } else if (!is(term, "type", "BOUND_REF")) {
             return -1;
-        } else if (isScan(input)) {
+        } else if (input.isScan()) {
             int index = term.path("index").asInt(0);
-            return input.path("column_indexes")
-                    .path(input.path("projection_ids").path(index).asInt(index))
+            return input.node()
+                    .path("column_indexes")
+                    .path(input.node().path("projection_ids").path(index).asInt(index))
                     .path("index")
                     .asInt(-1);
         }
         // Over a join or a union, any time counts that is not named as a task's own. All rows are read there anyway.
         boolean mayBeTime = is(term.path("return_type"), "id", TIMESTAMPTZ)
-                && Plans.within(input)
-                        .filter(PlanFilters::isScan)
+                && Plans.within(input.node())
+                        .filter(Operator::isScan)
                         .flatMap(scan -> scan.path("names").valueStream().skip(TableColumn.TIME + 1))
                         .noneMatch(term.path("alias")::equals);
         return mayBeTime ? TableColumn.TIME : -1;
@@ -203,17 +317,22 @@ record PlanFilters(JsonNode input) {
     /** What one of the input's columns is, in terms of {@link #below}. Null for other terms, and where that is not known. */
     private @Nullable JsonNode originOf(JsonNode term) {
         int index = term.path("index").asInt(0);
-        return switch (is(term, "type", "BOUND_REF") ? text(input, "type") : "") {
-            case "LOGICAL_PROJECTION" -> input.path("expressions").path(index);
-            case "LOGICAL_AGGREGATE_AND_GROUP_BY" -> input.path("groups").path(index);
-            case "LOGICAL_FILTER", "LOGICAL_WINDOW", "LOGICAL_TOP_N", "LOGICAL_LIMIT", "LOGICAL_DISTINCT" ->
+        return switch (is(term, "type", "BOUND_REF") ? text(input.node(), "type") : "") {
+            case "LOGICAL_PROJECTION" -> input.node().path("expressions").path(index);
+            case "LOGICAL_AGGREGATE_AND_GROUP_BY" -> input.node().path("groups").path(index);
+            case "LOGICAL_FILTER",
+                    "LOGICAL_WINDOW",
+                    "LOGICAL_TOP_N",
+                    "LOGICAL_LIMIT",
+                    "LOGICAL_ORDER_BY",
+                    "LOGICAL_DISTINCT" ->
                 ((ObjectNode) term.deepCopy())
-                        .put("index", input.path("projection_map").path(index).asInt(index));
+                        .put("index", input.map().path(index).asInt(index));
             default -> null;
         };
     }
 
     private PlanFilters below() {
-        return new PlanFilters(input.at("/children/0"));
+        return new PlanFilters(input.child(0));
     }
 }

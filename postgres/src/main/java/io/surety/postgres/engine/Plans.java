@@ -63,4 +63,9 @@ final class Plans {
             default -> PgType.TEXT;
         };
     }
+
+    /** Of a comparison. */
+    static JsonNode side(JsonNode condition, int side) {
+        return condition.path(side == 0 ? "left" : "right");
+    }
 }

@@ -17,6 +17,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What one query reads. Each task ends for it at the result that was newest when it first looked. */
@@ -24,7 +26,10 @@ public final class Reading implements AutoCloseable {
     /** Each is a subscription at the node, and DuckDB does not say when a LIMIT has ended one. */
     private static final int MAX_OPEN = 32;
 
+    private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":(-?\\d+)");
+
     private final ResultSource source;
+    private final Map<String, OptionalLong> withRows = new HashMap<>();
     private final Map<String, Task> tasks = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
     private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
@@ -42,15 +47,29 @@ public final class Reading implements AutoCloseable {
         return tasks.computeIfAbsent(table.name(), _ -> source.find(table));
     }
 
-    /** The window_end of a task's newest result, if that has any rows. */
+    /** The window_end of the newest of a task's retained results that has rows. */
     OptionalLong newestWithRows(TaskTable table) {
         Task task = task(table);
-        long last = task.newest();
-        byte[] line = lines(task, last == ResultSource.NONE ? List.of() : List.of(new Slice(last, last, List.of())))
-                .get();
-        boolean hasRows = line.length > 0 && !new String(line, UTF_8).endsWith("\"rows\":[]}\n");
-        close();
-        return hasRows ? OptionalLong.of(last) : OptionalLong.empty();
+        return withRows.computeIfAbsent(table.name(), _ -> {
+            OptionalLong newest = lastWithRows(task, task.newest());
+            return newest.isPresent() ? newest : lastWithRows(task, Slice.OLDEST);
+        });
+    }
+
+    private OptionalLong lastWithRows(Task task, long from) {
+        Supplier<byte[]> pieces = lines(
+                task,
+                task.newest() == ResultSource.NONE ? List.of() : List.of(new Slice(from, task.newest(), List.of())));
+        OptionalLong last = OptionalLong.empty();
+        for (byte[] piece = pieces.get(); piece.length > 0; piece = pieces.get()) {
+            for (String line : new String(piece, UTF_8).lines().toList()) {
+                Matcher time = WINDOW_END.matcher(line);
+                if (!line.endsWith("\"rows\":[]}") && time.find()) {
+                    last = OptionalLong.of(Long.parseLong(time.group(1)));
+                }
+            }
+        }
+        return last;
     }
 
     /** Settles what every scan of a table reads, and refuses a range that is no longer retained. */

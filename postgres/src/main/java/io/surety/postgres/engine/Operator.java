@@ -1,0 +1,86 @@
+package io.surety.postgres.engine;
+
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A step of an optimized plan.
+ *
+ * @param newest by task, the window_end of its newest result that has rows
+ */
+record Operator(JsonNode node, @Nullable Operator parent, Function<String, OptionalLong> newest) {
+    String type() {
+        return Plans.text(node, "type").replace("LOGICAL_", "");
+    }
+
+    Operator child(int side) {
+        return new Operator(node.path("children").path(side), this, newest);
+    }
+
+    static boolean isScan(JsonNode node) {
+        return Plans.is(node, "type", "LOGICAL_GET") && Plans.is(node, "name", ResultsFunction.NAME);
+    }
+
+    boolean isScan() {
+        return isScan(node);
+    }
+
+    /** Of a scan. */
+    String task() {
+        return node.at("/parameters/0/value").asString("");
+    }
+
+    boolean isJoin() {
+        return node.has("join_type") || type().equals("CROSS_PRODUCT");
+    }
+
+    /** Whether a join gives that side's rows even if they match nothing. */
+    boolean keepsUnmatched(int side) {
+        return Plans.text(node, "join_type").matches(side == 0 ? "LEFT|ANTI|SINGLE" : "RIGHT|RIGHT_ANTI");
+    }
+
+    /** Which of a side's columns a join gives. Empty for all. */
+    JsonNode mapOf(int side) {
+        return node.path(side == 0 ? "left_projection_map" : "right_projection_map");
+    }
+
+    /** How many of a join's columns come from a side. */
+    int widthOf(int side) {
+        String kind = Plans.text(node, "join_type");
+        if (kind.matches(side == 0 ? "RIGHT_SEMI|RIGHT_ANTI" : "SEMI|ANTI|MARK")) {
+            return 0;
+        }
+        return mapOf(side).isEmpty() ? child(side).width() : mapOf(side).size();
+    }
+
+    /** How many columns it gives. */
+    int width() {
+        if (isJoin()) {
+            return widthOf(0) + (Plans.is(node, "join_type", "MARK") ? 1 : widthOf(1));
+        }
+        return switch (type()) {
+            case "GET" -> count(count("projection_ids") > 0 ? "projection_ids" : "column_indexes");
+            case "PROJECTION" -> count("expressions");
+            case "AGGREGATE_AND_GROUP_BY" -> count("groups") + count("expressions") + count("grouping_functions");
+            case "WINDOW", "UNNEST" -> child(0).width() + count("expressions");
+            case "UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE" ->
+                node.path("column_count").asInt(0);
+            case "MATERIALIZED_CTE" -> child(1).width();
+            case "DELIM_GET", "CTE_REF", "CHUNK_GET" -> count("chunk_types");
+            case "EXPRESSION_GET" -> count("expr_types");
+            case "EMPTY_RESULT" -> count("return_types");
+            default -> !map().isEmpty() ? map().size() : count("children") == 0 ? 1 : child(0).width();
+        };
+    }
+
+    /** Which of its input's columns a filter or a sort gives. Empty for all. */
+    JsonNode map() {
+        return node.path(node.has("projections") ? "projections" : "projection_map");
+    }
+
+    int count(String field) {
+        return node.path(field).size();
+    }
+}

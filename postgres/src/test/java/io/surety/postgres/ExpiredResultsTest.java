@@ -1,0 +1,85 @@
+package io.surety.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExpiredResultsTest extends Fixture {
+    /** THEN is a time, and AGO how long before the newest result it is. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            from kept join loads using (window_end, home) where window_end in (THEN, THEN + interval '2 s') | 20
+            from kept k left join loads l using (window_end, home) where k.window_end > THEN | 50
+            from kept k full join loads l using (window_end, home) where window_end > THEN | 50
+            from kept k where window_end = THEN and not exists (select 1 from loads l where l.window_end = k.window_end and l.home = k.home) | 0
+            from kept k where window_end = THEN + AGO and exists (select 1 from loads l where l.window_end = k.window_end - AGO) | 10
+            from kept k where window_end = THEN and load = (select max(load) from loads l where l.window_end = k.window_end) | 1
+            from loads where window_end in (select window_end from kept where window_end = THEN) | 10
+            from loads where (window_end, home) in ((THEN, 1), (THEN, 2)) | 2
+            from loads where (home, window_end) = (1, THEN) | 1
+            from loads where (window_end, home) > (THEN, 4) | 55
+            from loads where not (window_end < THEN or window_end > THEN) | 10
+            from loads where (window_end > THEN) is true | 50
+            from (select window_end > THEN as late from loads offset 0) t where late | 50
+            filter (where window_end > THEN) from loads | 50
+            * 0 + sum(case when window_end > THEN then 1 end) from loads | 50
+            from loads where window_end > (select max(window_end) - AGO from loads) | 50
+            from loads where window_end + AGO > (select max(l.window_end) from loads l) | 50
+            from loads where window_end > (select max(l.window_end) from loads l) - AGO | 50
+            from loads where window_end > (select window_end from loads order by 1 desc limit 1) - AGO | 50
+            from loads, (select max(window_end) as t from loads) n where window_end > t - AGO | 50
+            from (select window_end, max(window_end) over () as t from loads) n where window_end > t - AGO | 50
+            from loads a join loads b on b.home = a.home and b.window_end = a.window_end - AGO where a.window_end = (select max(window_end) from loads) | 10
+            from loads a join loads b on b.home = a.home and b.window_end between a.window_end - AGO and a.window_end where a.window_end = THEN + AGO | 60
+            """)
+    void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
+        results.tables.add(FakeResults.KEPT);
+        assertThat(ask(reaching(5, query))).as(query).containsExactly(count);
+        refused(reaching(95, query), "72000");
+    }
+
+    private static String reaching(int seconds, String query) {
+        return "select count(*) "
+                + query.replace("THEN", "to_timestamp(" + (FakeResults.NEWEST - seconds) + ")")
+                        .replace("AGO", "interval '" + seconds + " s'");
+    }
+
+    @Test
+    void theNewestTimeIsThatOfTheLastRows() throws SQLException {
+        results.lastWithRows = FakeResults.OLDEST + 20;
+        String query = "from loads where window_end > (select max(window_end) from loads) - AGO";
+        assertThat(ask(reaching(5, query))).containsExactly("50");
+        refused(reaching(30, query), "72000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            from loads a join loads b on b.home = a.home and b.window_end = a.window_end - AGO | 850
+            from loads where (home, window_end) in (select home, max(window_end) from loads group by 1) | 10
+            from loads a where window_end = (select max(window_end) from loads b where a.home = b.home) | 10
+            from loads where window_end = (select max(window_end) from loads where odd) | 10
+            from loads where seen < window_end and window_end is not null | 900
+            from loads where window_end <> THEN and window_end not in (THEN - AGO, '2020-01-01') | 880
+            from loads where strftime(window_end, '%H:%M') = '08:01' and extract(dow from window_end) = 5 | 400
+            from loads where window_end = date_trunc('minute', window_end) | 10
+            """)
+    void aQueryWithNoStartIsOfWhatIsRetained(String query, String count) throws SQLException {
+        assertThat(ask(reaching(5, query))).as(query).containsExactly(count);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            window_end::text like '2027-01-15%'
+            strftime(window_end, '%Y-%m-%d') = '2027-01-15'
+            coalesce(window_end, seen) > '2020-01-01'
+            case when odd then window_end > '2020-01-01' else true end
+            """)
+    void aConditionThatIsNotUnderstoodNeedsAStart(String condition) throws SQLException {
+        refused("select count(*) from loads where " + condition, "72000");
+        assertThat(ask(reaching(5, "from loads where window_end > THEN and " + condition)))
+                .containsExactly("50");
+    }
+}
