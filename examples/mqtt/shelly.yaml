@@ -9,6 +9,8 @@ streams:
     time: ts
     key: [device, channel]
     lateness: 10s
+    # Waits for the backlog of a bridge that has to turn to another node.
+    outage: {below: 0.5, lateness: 2m}
     mqtt:
       # The second generation and later send what has changed, which is not always the power:
       # {"method": "NotifyStatus", "params": {"ts": 1800000000.25, "switch:0": {"id": 0, "apower": 41.5}}}

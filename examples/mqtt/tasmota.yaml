@@ -11,6 +11,8 @@ streams:
     time: ts
     key: [device, channel]
     lateness: 10s
+    # Waits for the backlog of a bridge that has to turn to another node.
+    outage: {below: 0.5, lateness: 2m}
     time_zone: UTC
     mqtt:
       # {"Time": "...", "ENERGY": {"Power": [41, 0]}}, from a meter with several channels

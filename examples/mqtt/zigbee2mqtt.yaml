@@ -10,6 +10,8 @@ streams:
     time: ts
     key: [device]
     lateness: 10s
+    # Waits for the backlog of a bridge that has to turn to another node.
+    outage: {below: 0.5, lateness: 2m}
     mqtt:
       # {"power": 41.5, "state": "ON", "last_seen": "2027-01-15T08:00:00.250Z"}. Lamps and sensors have no power.
       - topic: zigbee2mqtt/{device}

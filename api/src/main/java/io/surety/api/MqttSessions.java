@@ -101,8 +101,13 @@ public interface MqttSessions {
      *
      * @param releaseFollows whether the packet id stays taken until a PUBREL
      * @param success whether a resend may simply be acknowledged
+     * @param keptFor the reason that goes with such an acknowledgement, or else empty
      */
-    record Answer(Packet packet, boolean releaseFollows, boolean success) implements Action {}
+    record Answer(Packet packet, boolean releaseFollows, boolean success, String keptFor) implements Action {
+        public Answer(Packet packet, boolean releaseFollows, boolean success) {
+            this(packet, releaseFollows, success, "");
+        }
+    }
 
     /** Comes after the PUBACK, or before the PUBCOMP. It spares a message of this connection with a later number. */
     record Release(int packetId, long throughNumber) implements Action {}
@@ -137,6 +142,9 @@ public interface MqttSessions {
 
     /** A message's times in one stream. If they are inherited, rows may have been saved under them already. */
     record Stamped(List<Stamp> stamps, boolean inherited) implements Reply {}
+
+    /** Like {@link Status#SETTLED}, for a message that was kept since it was not all saved. */
+    record Kept(String reason) implements Reply {}
 
     /** They are sent by position. */
     enum Status implements Reply {

@@ -154,7 +154,14 @@ class KeptMessagesTest {
     void anOversizedMessageIsKeptUpToAMebibyte(int bytes) throws Exception {
         client.publish(1, CSV, "x".repeat(bytes));
         client.publish(2, CSV, GOOD);
-        assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 1", "PUBACK 2");
+        boolean keptWhole = bytes <= (1 << 20) - 24;
+        if (keptWhole) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        }
+        assertThat(nextAnswer()).isEqualTo("PUBACK 2");
+        while (!keptWhole && kept().isEmpty()) {
+            Thread.sleep(10);
+        }
         JsonNode line = kept().getFirst();
         assertThat(line.get("error").asString()).isEqualTo("too_large");
         int keptBytes = line.get("payload").asString().length();

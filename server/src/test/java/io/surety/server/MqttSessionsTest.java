@@ -1,6 +1,7 @@
 package io.surety.server;
 
 import static io.netty.handler.codec.mqtt.MqttQoS.AT_LEAST_ONCE;
+import static io.netty.handler.codec.mqtt.MqttQoS.AT_MOST_ONCE;
 import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -51,7 +52,7 @@ class MqttSessionsTest {
                     time: ts
                     key: [home]
                     lateness: 5s
-                    mqtt: [{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}]
+                    mqtt: [{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}]
                 """, new Manifest(List.of(), List.of()))
                 .streams()
                 .getFirst()
@@ -412,5 +413,74 @@ class MqttSessionsTest {
         publish(1, "meter", "1,1");
         expect(MqttMessageType.DISCONNECT);
         assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void aResendThatMissedItsSecondStaysBeforeTheNextChange() throws Exception {
+        connect(false);
+        gateway.beforeIngest = CompletableFuture::new;
+        publish(1, "meter", "1,1");
+        await(() -> gateway.batches.get() == 1);
+        hangUp();
+        gateway.horizonMs = 30_000;
+        gateway.closedBeforeMs = 15_000;
+        connect(false);
+        CompletableFuture<Void> bothRead = new CompletableFuture<>();
+        gateway.beforeIngest = () -> bothRead;
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        publish(2, "meter", "1,2");
+        expectNoAnswerYet();
+        bothRead.complete(null);
+        expect(MqttMessageType.PUBREC);
+        expect(MqttMessageType.PUBREC);
+        assertThat(loadsByTime(1)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void everyResendOfAPartlyRefusedMessageIsToldWhy() throws IOException {
+        for (int send = 0; send < 3; send++) {
+            connect(false);
+            publish(1, "meter", "1,1\n2,x");
+            assertThat(client.readAck().properties().getProperty(MqttProperties.REASON_STRING))
+                    .isNotNull();
+        }
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void aRefusalAtQos0IsKeptThoughAnAttemptFailed() throws Exception {
+        connect(true);
+        client.subscribe("rejections/plug");
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            return CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        };
+        client.publish(0, AT_MOST_ONCE, "timed", "3600,1,1".getBytes(UTF_8));
+        expect(MqttMessageType.PUBLISH);
+        await(() -> !gateway.kept.read(0, Long.MAX_VALUE).join().isEmpty());
+    }
+
+    @Test
+    void countsDoNotQuoteAPayloadThatGaveNoRows() throws IOException {
+        connect(true);
+        client.publish(1, "json", "DeviceKey");
+        assertThat(client.readAck().reasonCode()).isNotZero();
+        assertThat(gateway.refusals.counts()).singleElement().asString().doesNotContain("DeviceKey");
+    }
+
+    @Test
+    void aClientThatSeemsSilentIsStillRead() throws Exception {
+        Server node = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+        client = new MqttClient(node.mqttPort());
+        open.addAll(List.of(node, client));
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(version)
+                .clientId("plug")
+                .keepAlive(1)
+                .build());
+        expect(MqttMessageType.CONNACK);
+        expect(MqttMessageType.DISCONNECT);
+        client.publish(0, AT_MOST_ONCE, "timed", "7,1,1".getBytes(UTF_8));
+        await(() -> !gateway.saved.isEmpty());
     }
 }

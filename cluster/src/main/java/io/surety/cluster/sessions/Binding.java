@@ -44,6 +44,7 @@ final class Binding {
     boolean received;
 
     boolean settled;
+    String keptFor = "";
 
     /** Whether the client has since been told that there is no session. */
     boolean orphaned;
@@ -94,6 +95,7 @@ final class Binding {
     /** About how much heap it takes. */
     long bytes() {
         return BYTES
+                + 2L * keptFor.length()
                 + stamps.stream()
                         .mapToLong(stamp -> STAMP_BYTES + (long) stamp.rows().length() / Byte.SIZE)
                         .sum();
@@ -108,9 +110,10 @@ final class Binding {
                 .putSigned(leftAtMs)
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
+        out.putString(keptFor);
     }
 
-    static Binding read(ByteReader in) {
+    static Binding read(ByteReader in, Format format) {
         Binding binding = new Binding(in.getLong());
         binding.nonce = in.getLong();
         binding.number = in.getVarint();
@@ -122,6 +125,7 @@ final class Binding {
         binding.settled = in.getBoolean();
         binding.orphaned = in.getBoolean();
         binding.stamps = List.copyOf(SessionCalls.STAMPS.read(in));
+        binding.keptFor = format.addedText(in);
         return binding;
     }
 }

@@ -29,4 +29,8 @@ enum Format {
     long added(ByteReader in, long absent) {
         return this == FIRST ? absent : in.getSigned();
     }
+
+    String addedText(ByteReader in) {
+        return this == FIRST ? "" : in.getString();
+    }
 }

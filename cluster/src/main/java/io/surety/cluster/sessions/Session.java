@@ -42,9 +42,6 @@ final class Session {
      */
     private static final long FRESH_MS = 10_000;
 
-    private static final Codec<SortedMap<Integer, Binding>> BINDINGS =
-            SessionCalls.PACKET_ID.mapTo(new Codec<>((out, binding) -> binding.write(out), Binding::read));
-
     enum Match {
         NEW,
         SAME,
@@ -186,6 +183,9 @@ final class Session {
         if (binding != null && binding.isCarriedBy(connection, answer.packet())) {
             binding.answered = answer.releaseFollows() ? Answered.HOLDING_THE_ID : Answered.FREEING_THE_ID;
             binding.settled = answer.success();
+            bytes -= binding.bytes();
+            binding.keptFor = answer.keptFor();
+            bytes += binding.bytes();
         }
     }
 
@@ -260,7 +260,8 @@ final class Session {
         SessionCalls.CONNECTION.write(out, connection);
         out.putVarint(turn).putSigned(usedAtMs).putVarint(sequence);
         out.putSigned(boundAtMs).putSigned(boundByOthersAtMs);
-        BINDINGS.write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
+        bindings(Format.CURRENT)
+                .write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
         out.putSigned(expiryMs).putSigned(connectedByMs);
     }
 
@@ -272,10 +273,15 @@ final class Session {
         session.resumed = in.getBoolean();
         session.closed = in.getBoolean();
         session.subscriptions = in.getByte();
-        session.bindings = BINDINGS.read(in);
+        session.bindings = bindings(format).read(in);
         session.expiryMs = format.added(in, session.expiryMs);
         session.connectedByMs = format.added(in, UNKNOWN_CLOCK);
         session.weigh();
         return session;
+    }
+
+    private static Codec<SortedMap<Integer, Binding>> bindings(Format format) {
+        return SessionCalls.PACKET_ID.mapTo(
+                new Codec<>((out, binding) -> binding.write(out), in -> Binding.read(in, format)));
     }
 }

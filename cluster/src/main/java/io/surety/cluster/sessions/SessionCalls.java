@@ -9,6 +9,7 @@ import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Kept;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
@@ -122,7 +123,9 @@ final class SessionCalls {
             }
             case Answer answer -> {
                 writePacket(out.putByte(1), answer.packet());
-                out.putBoolean(answer.releaseFollows()).putBoolean(answer.success());
+                out.putBoolean(answer.releaseFollows())
+                        .putBoolean(answer.success())
+                        .putString(answer.keptFor());
             }
             case Release release -> out.putByte(2).putVarint(release.packetId()).putVarint(release.throughNumber());
             case Close close ->
@@ -134,7 +137,7 @@ final class SessionCalls {
     private static Action readAction(ByteReader in, Format format) {
         return switch (in.getCount(4)) {
             case 0 -> new Bind(readPacket(in, format), WISH.read(in), in.getBoolean());
-            case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean());
+            case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean(), format.addedText(in));
             case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
             case 3 -> new Close(in.getVarint(), format.added(in, Close.SAME_EXPIRY));
             default -> new Touch(in.getByte());
@@ -156,14 +159,16 @@ final class SessionCalls {
                 STAMPS.write(out.putByte(1), stamped.stamps());
                 out.putBoolean(stamped.inherited());
             }
+            case Kept kept -> out.putByte(3).putString(kept.reason());
             case Status status -> out.putByte(2).putVarint(status.ordinal());
         }
     }
 
     private static Reply readReply(ByteReader in) {
-        return switch (in.getCount(2)) {
+        return switch (in.getCount(3)) {
             case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
             case 1 -> new Stamped(STAMPS.read(in), in.getBoolean());
+            case 3 -> new Kept(in.getString());
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };
     }

@@ -150,6 +150,14 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         return packet.earliestMs() != UNKNOWN_CLOCK && packet.earliestMs() < clockMs - Session.FENCE_MS;
     }
 
+    /** Sessions that last a day leave room for those that end with their connections. */
+    private int reserveDivisor(Connection connection) {
+        if (rules == Format.FIRST) {
+            return 4;
+        }
+        return connection.expiryMs() > 0 ? 10 : 20;
+    }
+
     private Reply act(Caller caller, Action action, long maxBytes) {
         Connection connection = caller.connection();
         // A connection can outlive a group that lost all its disks.
@@ -161,7 +169,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             if (!(action instanceof Bind first)) {
                 return Status.DONE;
             }
-            if (bytes >= maxBytes - maxBytes / 4) {
+            if (bytes >= maxBytes - maxBytes / reserveDivisor(connection)) {
                 // The rest is for the messages of those that have a session.
                 return Status.FULL;
             }
@@ -217,7 +225,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             return Status.FULL;
         } else if (binding.settled) {
             session.bind(packet, binding, null, ageMs);
-            return Status.SETTLED;
+            return binding.keptFor.isEmpty() ? Status.SETTLED : new MqttSessions.Kept(binding.keptFor);
         }
         Wish wish = bind.wish();
         BitSet timeless = (BitSet) wish.rows().clone();

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's replica of one group of MQTT sessions. */
 public final class SessionsHost extends SideHost {
-    /** All the groups that a node hosts may take one part in this many of its heap. */
-    private static final int HEAP_PARTS = 16;
+    /** All the groups that a node hosts may take one part in this many of its budget, which is half its heap or more. */
+    private static final int HEAP_PARTS = 8;
 
     private final HeapBudget heap;
     private final SessionMachine machine;

@@ -238,4 +238,16 @@ class SessionMachineTest {
         assertThat(link.act(new Bind(first, wish(0b11, nowMs), false))).isInstanceOf(Stamped.class);
         assertThat(link.publish(3, false)).isEqualTo(Status.FULL);
     }
+
+    @Test
+    void aGroupHoldsAClientForEach250BytesAndThenStillServesCleanOnes() {
+        maxBytes = 50_000;
+        for (int client = 0; client < 300; client++) {
+            Link link = new Link(client, HOUR_MS);
+            assertThat(link.publish(1, false) instanceof Stamped || client >= 200)
+                    .isTrue();
+            link.act(new Release(1, 1));
+        }
+        assertThat(new Link(300, 0).publish(1, false)).isInstanceOf(Stamped.class);
+    }
 }

@@ -26,13 +26,12 @@ final class BrowserGuard {
         // A page can point its own name at 127.0.0.1, and would then be the same origin.
         if (openOnLoopback && host != null && !ownHosts.matcher(host).matches()) {
             throw new SuretyException(
-                    ErrorCode.FORBIDDEN, "this node listens on loopback, and does not answer to the Host " + host);
+                    ErrorCode.FORBIDDEN, "this node listens on loopback, and does not answer to that Host");
         }
         if (origin != null
                 && !origin.equalsIgnoreCase("http://" + host)
                 && !origin.equalsIgnoreCase("https://" + host)) {
-            throw new SuretyException(
-                    ErrorCode.FORBIDDEN, "pages from the Origin " + origin + " may not call this node");
+            throw new SuretyException(ErrorCode.FORBIDDEN, "pages from another Origin may not call this node");
         }
     }
 }

@@ -2,6 +2,7 @@ package io.surety.server.kept;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.Json;
@@ -30,7 +31,15 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
     /** How the detail starts if no stream wants a message. Stored messages have it. */
     public static final String NO_STREAM_TAKES_IT = "no stream takes this message";
 
+    /** Stands in for a detail that may quote a hidden payload. */
+    public static final String UNREADABLE =
+            "a payload could not be read; only the admin token and its sender are told why";
+
     private static final int FORMAT_VERSION = 1;
+
+    public static boolean isDevicesOwn(String topic) {
+        return !topic.startsWith("streams/");
+    }
 
     int bytes() {
         return topic.length() + clientId.length() + payload.length + rejection.length;
@@ -80,7 +89,10 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
         ObjectNode reason = (ObjectNode) Json.MAPPER.readTree(rejection);
         // A mapping's topic may carry settings too, and what could not be read has not shown itself to be a reading.
         boolean foreign = reason.path("detail").asString("").startsWith(NO_STREAM_TAKES_IT)
-                || (reason.has("error") && !topic.startsWith("streams/"));
+                || (reason.has("error") && isDevicesOwn(topic));
+        if (foreign && !showForeign && reason.path("error").asString("").equals(ErrorCode.BAD_REQUEST.wireName())) {
+            reason.put("detail", UNREADABLE);
+        }
         byte[] shown = showForeign || !foreign ? payload : new byte[0];
         String text = new String(shown, UTF_8);
         // With stand-ins for its bad bytes it could be sent again, and would merge keys that differ.

@@ -171,11 +171,17 @@ final class ClientSession {
     }
 
     /** Completes once the answer may be sent. */
-    CompletableFuture<Reply> prepareAnswer(Publication publication, boolean releaseFollows, boolean success) {
+    CompletableFuture<Reply> prepareAnswer(Publication publication, boolean releaseFollows, Outcomes.Outcome outcome) {
         Packet packet = publication.entered();
         return packet == null || closed
                 ? done()
-                : insist(Visit.PATIENCE, () -> act(new Answer(packet, releaseFollows, success)));
+                : insist(
+                        Visit.PATIENCE,
+                        () -> act(new Answer(
+                                packet,
+                                releaseFollows,
+                                outcome.success(),
+                                outcome.success() ? outcome.reason(publication) : "")));
     }
 
     void answered(long number, int packetId, boolean releaseFollows) {

@@ -32,6 +32,8 @@ final class Delivery {
     private final Visit visit;
     private final MemoryBudget.Lease lease;
     private final List<Parcel> parcels = new ArrayList<>(1);
+    private final CompletableFuture<Void> read = new CompletableFuture<>();
+    private CompletableFuture<?> turnToRead = CompletableFuture.completedFuture(null);
 
     Delivery(Publisher publisher, Visit visit, MemoryBudget.Lease lease) {
         this.publisher = publisher;
@@ -40,8 +42,25 @@ final class Delivery {
         this.lease = lease;
     }
 
-    void readWhenCurrent() {
-        publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
+    void start() {
+        turnToRead = visit.device().keyOrder.turnToRead(read);
+        readWhenCurrent();
+    }
+
+    private void inTurn(Runnable step) {
+        var _ = turnToRead.whenCompleteAsync(
+                (_, earlierGivenUp) -> {
+                    if (earlierGivenUp != null && visit.mayBeSentAgain()) {
+                        giveUp(Topics.streamNamedBy(message.topic()), Failures.explain(earlierGivenUp));
+                    } else {
+                        step.run();
+                    }
+                },
+                visit.loop());
+    }
+
+    private void readWhenCurrent() {
+        publisher.currentStreams.check(thrown -> inTurn(() -> {
             if (thrown == null) {
                 readAndSend(publisher.gateway.streams());
             } else {
@@ -71,12 +90,14 @@ final class Delivery {
                     retryOrGiveUp(stream.name(), failure);
                     return;
                 }
-                parcels.add(new Parcel(publisher, stream, publisher.refuse(stream.name(), failure)));
+                parcels.add(
+                        new Parcel(publisher, stream, publisher.refuseUnread(stream.name(), message.topic(), failure)));
             }
         }
         var _ = CompletableFuture.allOf(
                         parcels.stream().map(parcel -> parcel.deliver(visit)).toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, thrown) -> finish(thrown));
+        read.complete(null);
     }
 
     private void read(Topics.Destination destination, StreamsView view) {
@@ -140,7 +161,12 @@ final class Delivery {
 
     private void retryOrGiveUp(String stream, SuretyException failure) {
         if (!visit.retry(Visit.RETRY_MS, this::readWhenCurrent)) {
-            publisher.giveUp(result, stream, failure);
+            giveUp(stream, failure);
         }
+    }
+
+    private void giveUp(String stream, SuretyException failure) {
+        read.completeExceptionally(failure);
+        publisher.giveUp(result, stream, failure);
     }
 }

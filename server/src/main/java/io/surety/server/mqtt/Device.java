@@ -40,7 +40,7 @@ final class Device {
     /** An id becomes part of a topic's name, and a subscriber may disconnect when it is sent one of these. */
     private static final Pattern NOT_IN_A_TOPIC = Pattern.compile("[+#\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
-    private static final int MAX_REASON_CHARS = 300;
+    static final int MAX_REASON_CHARS = 300;
     private static final long LINGER_MS = 2_000;
 
     /** More than the answers to one read. */
@@ -63,6 +63,7 @@ final class Device {
     final boolean version5;
     final boolean cleanStart;
     final long sessionExpiryMs;
+    final KeyOrder keyOrder = new KeyOrder();
 
     /** Owned by the channel's loop. */
     OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
@@ -179,10 +180,10 @@ final class Device {
         return waiting != null && !waiting.isEmpty();
     }
 
-    void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal, boolean kept) {
+    void acknowledge(int packetId, MqttQoS qos, byte code, String reason) {
         MqttMessageType type = qos == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
-        if (refusal != null && version5) {
-            reply(type, packetId, kept ? 0 : refusal.code().byteValue(), reason(wantsReasons ? refusal.reason() : ""));
+        if (!reason.isEmpty() && version5) {
+            reply(type, packetId, code, reason(wantsReasons ? reason : ""));
         } else {
             reply(type, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
         }

@@ -261,7 +261,7 @@ final class Inbox {
                 client.sendAnswers(desk);
             }
             if (client.awaitsWelcome()) {
-                client.acknowledge(packetId, Envelope.qos(envelope), null, false);
+                client.acknowledge(packetId, Envelope.qos(envelope), (byte) 0, "");
             } else {
                 Device.putAnswer(envelope, desk.answers);
             }
@@ -297,10 +297,8 @@ final class Inbox {
         if (outcome.isCompletedExceptionally() || !outcome.resultNow().mayAcknowledge() || !client.isConnected()) {
             return outcome;
         }
-        CompletableFuture<?> leave = session.prepareAnswer(
-                message.publication(),
-                message.releaseFollows(),
-                outcome.resultNow().success());
+        CompletableFuture<?> leave =
+                session.prepareAnswer(message.publication(), message.releaseFollows(), outcome.resultNow());
         if (!leave.isDone()) {
             answerAfter(leave);
         }
@@ -317,7 +315,8 @@ final class Inbox {
         Refusal first = outcome.refusals().isEmpty() ? null : outcome.refusals().getFirst();
         if (outcome.mayAcknowledge()) {
             if (client.isConnected()) {
-                client.acknowledge(publication.packetId, message.qos(), first, outcome.kept());
+                byte code = first == null || outcome.kept() ? 0 : first.code().byteValue();
+                client.acknowledge(publication.packetId, message.qos(), code, outcome.reason(publication));
                 session.answered(publication.number, publication.packetId, message.releaseFollows());
             }
         } else if (first != null && first.forbidden()) {

@@ -129,6 +129,15 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** A client that waits for this node is not to blame for its silence. */
     private void checkSilence(long allowedNs) {
+        if (System.nanoTime() - packets.heardAtNs() >= allowedNs
+                && !paused
+                && channel instanceof DeviceChannel socket) {
+            // After a pause of this node, timers may run before the sockets are looked at.
+            socket.readNow();
+        }
+        if (!channel.isActive()) {
+            return;
+        }
         long leftNs = packets.heardAtNs() + allowedNs - System.nanoTime();
         if (leftNs <= 0 && unanswered() == 0 && !(session != null && session.inbox.turn.waits())) {
             end(Disconnect.KEEP_ALIVE_TIMEOUT, "");
@@ -320,8 +329,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     void end(Disconnect code, String why) {
         if (session == null) {
             var _ = channel.close();
-        } else if (!ended && code == Disconnect.SERVER_BUSY) {
-            // The client is not at fault, so it is still read for what will not be sent again.
+        } else if (!ended && (code == Disconnect.SERVER_BUSY || code == Disconnect.KEEP_ALIVE_TIMEOUT)) {
+            // The client may not be at fault, so it is still read for what will not be sent again.
             session.device.disconnectGently(code, why);
             return;
         } else if (!ended) {

@@ -30,6 +30,14 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
         boolean success() {
             return kept || refusals.isEmpty();
         }
+
+        /** For its acknowledgement. It is empty if all was saved. */
+        String reason(Publication publication) {
+            String whole = refusals.isEmpty()
+                    ? publication.keptFor
+                    : refusals.getFirst().reason();
+            return whole.substring(0, Math.min(whole.length(), Device.MAX_REASON_CHARS));
+        }
     }
 
     /** Fails if the client must send it again. */
@@ -63,7 +71,7 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));
         }
-        delivery.readWhenCurrent();
+        delivery.start();
         return delivery.result;
     }
 
@@ -78,10 +86,12 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
             // Its token may store nothing.
             return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
         }
+        // Only the start of a huge message can be kept, so its sender must not let go of it.
+        boolean owed = acknowledged && message.payloadBytes() == message.payload().length;
         CompletableFuture<Void> kept = CompletableFuture.allOf(refusals.stream()
-                .map(refusal -> keep(message, refusal, acknowledged ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
+                .map(refusal -> keep(message, refusal, owed ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
                 .toArray(CompletableFuture<?>[]::new));
-        if (!acknowledged) {
+        if (!owed) {
             return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
         }
         return kept.handle((_, thrown) -> {

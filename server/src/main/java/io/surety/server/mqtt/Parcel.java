@@ -125,22 +125,25 @@ final class Parcel {
 
     /** Under a manual clock there is only the one time to give. */
     private Wish wish(long timeMs) {
-        ReadingBatch readings = Objects.requireNonNull(open).readings();
-        int[] timeless = timeless();
         BitSet rows = new BitSet(0);
-        Arrays.stream(timeless).map(this::messageRowOf).forEach(rows::set);
-        List<Integer> keys = stream.definition().wallClock()
-                ? Arrays.stream(timeless)
+        Arrays.stream(timeless()).map(this::messageRowOf).forEach(rows::set);
+        return new Wish(stream.id(), rows, timelessKeys(), timeMs);
+    }
+
+    private List<Integer> timelessKeys() {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        return stream.definition().wallClock()
+                ? Arrays.stream(timeless())
                         .mapToObj(reading -> hashOfKey(readings, reading))
                         .toList()
                 : List.of();
-        return new Wish(stream.id(), rows, keys, timeMs);
     }
 
     /** The same at every node. A collision only costs a few milliseconds. */
     private int hashOfKey(ReadingBatch readings, int reading) {
         long hash = stream.id();
-        for (Object value : keyAndSequence(readings, reading)) {
+        for (Object value : readings.valuesOf(
+                reading, readings.schema().keyColumns().stream().mapToInt(Integer::intValue))) {
             hash = hash * 0x9E37_79B9_7F4A_7C15L + value.hashCode();
         }
         return Long.hashCode(hash);
@@ -159,7 +162,7 @@ final class Parcel {
         }
         Attempts attempts = new Attempts(visit);
         if (stamped() && timeless().length > 0) {
-            visit.device().stampInTurn(attempts::stampAndSend, attempts.over);
+            visit.device().stampInTurn(attempts.takeTurn(), attempts.over);
         } else {
             attempts.send();
         }
@@ -184,8 +187,28 @@ final class Parcel {
         private boolean attemptAtLarge;
         private boolean mustBeSentAgain;
 
+        /** One of a line of messages for a key cannot wait for others to share its batch. */
+        private boolean queued;
+
         Attempts(Visit visit) {
             this.visit = visit;
+        }
+
+        /** Joins the line of each key, and gives what starts the attempts. */
+        Runnable takeTurn() {
+            CompletableFuture<?> turn = visit.device().keyOrder.turnToSave(timelessKeys(), over);
+            queued = !turn.isDone();
+            return () -> {
+                var _ = turn.whenCompleteAsync(
+                        (_, earlierGivenUp) -> {
+                            if (earlierGivenUp != null && visit.mayBeSentAgain()) {
+                                giveUp(Failures.explain(earlierGivenUp));
+                            } else {
+                                stampAndSend();
+                            }
+                        },
+                        visit.loop());
+            };
         }
 
         void send() {
@@ -198,7 +221,13 @@ final class Parcel {
             Chunk chunk = Objects.requireNonNull(open);
             Arrival since = visit.mayBeSentAgain() ? visit.arrival() : Arrival.now(publisher.gateway);
             var _ = publisher
-                    .save(topics, stream, chunk, since, () -> requireNoRowWasAhead(chunk.readings()))
+                    .save(
+                            topics,
+                            stream,
+                            chunk,
+                            since,
+                            queued && needTime.cardinality() == rowsInMessage,
+                            () -> requireNoRowWasAhead(chunk.readings()))
                     .whenCompleteAsync(
                             (verdicts, thrown) -> {
                                 if (thrown == null) {
@@ -224,15 +253,25 @@ final class Parcel {
 
         private void judged(Chunk chunk, Verdicts verdicts) {
             if (attemptAtLarge && verdicts.runs().stream().anyMatch(Verdicts.Run::doubtfulAfterResend)) {
-                giveUp(SuretyException.unavailable("an earlier attempt may count"));
+                leaveInDoubt("an earlier attempt may count", verdicts);
             } else if (!stamped()
                     && attemptAtLarge
                     && verdicts.count(Verdict.DUPLICATE) > 0
                     && verdicts.refused() > 0) {
                 // A refusal is reported with the counts, and only a device's own resend may find its rows duplicates.
-                giveUp(SuretyException.unavailable("an earlier attempt may have saved some rows"));
+                leaveInDoubt("an earlier attempt may have saved some rows", verdicts);
             } else {
                 settle(chunk, verdicts);
+            }
+        }
+
+        /** A resend would settle it. At QoS 0 none comes, so it is refused with all that is known. */
+        private void leaveInDoubt(String doubt, Verdicts verdicts) {
+            if (visit.mayBeSentAgain()) {
+                giveUp(SuretyException.unavailable(doubt));
+            } else {
+                String last = Refusal.of(stream.name(), verdicts).reason();
+                finish(publisher.refuse(stream.name(), SuretyException.unavailable(last + ", but " + doubt)));
             }
         }
 
@@ -338,6 +377,9 @@ final class Parcel {
                             sendWith(times);
                         } else if (failure == null) {
                             visit.publication().savedByStamp = true;
+                            if (reply instanceof MqttSessions.Kept(String reason)) {
+                                visit.publication().keptFor = reason;
+                            }
                             finish(null);
                         } else if (Status.SUPERSEDED.equals(reply)) {
                             giveUp(failure);

@@ -19,6 +19,9 @@ final class Publication {
     /** Whether a row of it is saved under a time that it was given. */
     boolean savedByStamp;
 
+    /** Why an earlier send of it was kept, or else empty. */
+    String keptFor = "";
+
     private final long earliestMs;
     private @Nullable Packet packet;
 

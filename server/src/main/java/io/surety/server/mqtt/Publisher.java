@@ -2,8 +2,10 @@ package io.surety.server.mqtt;
 
 import io.surety.api.Gateway;
 import io.surety.api.StreamsView;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
@@ -43,16 +45,24 @@ final class Publisher {
 
     /** @param lastCheck runs once the route is known, and throws if the rows must not leave */
     CompletableFuture<Verdicts> save(
-            Topics known, StreamsView.Stream stream, Chunk chunk, Arrival arrival, Runnable lastCheck) {
+            Topics known, StreamsView.Stream stream, Chunk chunk, Arrival arrival, boolean prompt, Runnable lastCheck) {
         return known.targetOf(stream).thenCompose(target -> {
             lastCheck.run();
-            return merger.save(target, chunk, false, arrival);
+            return merger.save(target, chunk, prompt, arrival);
         });
     }
 
     /** Counts a message that a stream refuses whole. */
     Refusal refuse(String stream, SuretyException failure) {
         gateway.refusals().countRequest(stream, failure);
+        return Refusal.of(stream, failure);
+    }
+
+    /** The same for one that it cannot read. The detail may quote the payload, and counts are shown more widely than that. */
+    Refusal refuseUnread(String stream, String topic, SuretyException failure) {
+        boolean mayQuote = failure.code() == ErrorCode.BAD_REQUEST && KeptMessage.isDevicesOwn(topic);
+        gateway.refusals()
+                .countRequest(stream, mayQuote ? new SuretyException(failure.code(), KeptMessage.UNREADABLE) : failure);
         return Refusal.of(stream, failure);
     }
 
