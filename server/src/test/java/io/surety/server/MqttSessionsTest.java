@@ -17,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients whose sessions outlast their connections. Each connection is to a new node. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -44,7 +47,12 @@ class MqttSessionsTest {
     private MqttClient client;
 
     @BeforeEach
-    void map() {
+    void start() {
+        map("{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}");
+        gateway.horizonMs = 17_000;
+    }
+
+    private void map(String mappings) {
         gateway.mappings = ManifestCompiler.compile("""
                 streams:
                   readings:
@@ -52,12 +60,11 @@ class MqttSessionsTest {
                     time: ts
                     key: [home]
                     lateness: 5s
-                    mqtt: [{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}]
-                """, new Manifest(List.of(), List.of()))
+                    mqtt: [%s]
+                """.formatted(mappings), new Manifest(List.of(), List.of()))
                 .streams()
                 .getFirst()
                 .mqtt();
-        gateway.horizonMs = 17_000;
     }
 
     @AfterEach
@@ -223,7 +230,9 @@ class MqttSessionsTest {
     @Test
     void aReadingWithItsOwnTimeTakesNoStep() throws IOException {
         connect(false);
-        publish(1, "timed", "7,1,1");
+        client.publish(2, "timed", "7,2,1");
+        expect(MqttMessageType.PUBACK);
+        publish(1, "streams/readings/csv", "ts,home,load\n7,1,1");
         expect(MqttMessageType.PUBREC);
         release();
         assertThat(sessions.taken).singleElement().isInstanceOf(MqttSessions.Open.class);
@@ -417,11 +426,7 @@ class MqttSessionsTest {
 
     @Test
     void aResendThatMissedItsSecondStaysBeforeTheNextChange() throws Exception {
-        connect(false);
-        gateway.beforeIngest = CompletableFuture::new;
-        publish(1, "meter", "1,1");
-        await(() -> gateway.batches.get() == 1);
-        hangUp();
+        leaveBeforeTheVerdict();
         gateway.horizonMs = 30_000;
         gateway.closedBeforeMs = 15_000;
         connect(false);
@@ -482,5 +487,128 @@ class MqttSessionsTest {
         expect(MqttMessageType.DISCONNECT);
         client.publish(0, AT_MOST_ONCE, "timed", "7,1,1".getBytes(UTF_8));
         await(() -> !gateway.saved.isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its partition no longer knows whether the first send was saved",
+            withExceptions = AssertionError.class)
+    void aResendThatComesAfterRememberIsSaved() throws Exception {
+        leaveBeforeTheVerdict();
+        gateway.horizonMs = 30_000;
+        gateway.closedBeforeMs = 15_000;
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        resend("1,1");
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a reading does not say which message it came from", withExceptions = AssertionError.class)
+    void aResendDoesNotTakeAnEqualReadingForItsOwn() throws Exception {
+        gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+        leaveBeforeTheVerdict();
+        resend("1,1");
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aResendCountsOnceThoughItsMappingHasChanged(boolean firstByArrival) throws IOException {
+        String payload = "6,1,1";
+        mapMeter(firstByArrival);
+        connect(false);
+        publish(1, "meter", payload);
+        expect(MqttMessageType.PUBREC);
+        mapMeter(!firstByArrival);
+        resend(payload);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    private void mapMeter(boolean byArrival) {
+        map("{topic: other, time: arrival}, {topic: meter, csv: "
+                + (byArrival ? "[_, home, load], time: arrival}" : "[ts, home, load]}"));
+        gateway.streamsVersion.incrementAndGet();
+    }
+
+    private void leaveBeforeTheVerdict() throws Exception {
+        connect(false);
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        gateway.beforeIngest = () -> sent.complete(null) ? new CompletableFuture<>() : completedFuture(null);
+        publish(1, "meter", "1,1");
+        sent.join();
+        hangUp();
+    }
+
+    private void resend(String payload) throws IOException {
+        connect(false);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", payload);
+        expect(MqttMessageType.PUBREC);
+    }
+
+    /** A meter of equal pulses that does all that the standards allow. Each delivered one must count once. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aRandomMeterIsCountedExactly(int seed) throws Exception {
+        Random random = new Random(seed);
+        version = seed % 2 == 0 ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1;
+        connect(false);
+        for (int pulse = 1; pulse <= 20; pulse++) {
+            int owed = sendSomeTimes(random);
+            while (random.nextInt(5) == 0) {
+                assertThat(connect(false)).isTrue();
+                owed = sendSomeTimes(random);
+            }
+            expect(MqttMessageType.PUBREC);
+            if (random.nextInt(6) == 0) {
+                discardSession(random);
+            } else {
+                // Its timer may have fired while that PUBREC was on its way.
+                owed += random.nextBoolean() ? sendSomeTimes(random) : 0;
+                client.sendHex("62020001");
+                for (; owed > 1; owed--) {
+                    expect(MqttMessageType.PUBREC);
+                }
+                expect(MqttMessageType.PUBCOMP);
+            }
+            assertThat(gateway.saved).as("seed %d", seed).hasSize(pulse);
+        }
+    }
+
+    private int sendSomeTimes(Random random) throws IOException {
+        int sends = 1 + random.nextInt(2);
+        for (int send = 0; send < sends; send++) {
+            if (random.nextBoolean()) {
+                publish(1, "meter", "1,1");
+            } else {
+                client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+            }
+        }
+        return sends;
+    }
+
+    private void discardSession(Random random) throws Exception {
+        sessions.taken.clear();
+        if (version == MqttVersion.MQTT_5 && random.nextBoolean()) {
+            client.sendHex("e00700051100000000");
+        } else {
+            connect(true);
+        }
+        await(() -> sessions.taken.stream().anyMatch(step -> switch (step) {
+            case MqttSessions.Open opening -> !opening.mayResume();
+            case InSession(var _, MqttSessions.Close close) -> close.expiryMs() == 0;
+            default -> false;
+        }));
+        assertThat(connect(false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the node that accepted it knows of it", withExceptions = AssertionError.class)
+    void aCleanStartHoldsThoughItsNodeNeverReachesTheSessions() throws IOException {
+        connect(false);
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        sessions.beforeCommit = _ -> asked.complete(null) ? new CompletableFuture<>() : completedFuture(null);
+        connect(true);
+        asked.join();
+        assertThat(connect(false)).isFalse();
     }
 }

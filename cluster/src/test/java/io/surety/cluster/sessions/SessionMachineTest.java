@@ -21,6 +21,7 @@ import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
 import io.surety.api.MqttSessions.Wish;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -249,5 +250,27 @@ class SessionMachineTest {
             link.act(new Release(1, 1));
         }
         assertThat(new Link(300, 0).publish(1, false)).isInstanceOf(Stamped.class);
+    }
+
+    /** That release dated packet 1 before a time that its key had had. Packet 2 is saved. */
+    @Test
+    void whatTheFirstFormatStoredKeepsItsTimes() {
+        byte[] command = Base64.getMimeDecoder().decode("""
+                AcDubYCAQAcAAQAAAAAAAABjAAAAAAAAAIDd2wEBAQ4BAwEEAAAAwO5tAQ4BAwIEAAAABQAAAMDubQIBAAAAAAAAAGMAAAAA
+                AAAAgN3bAQEB/v//////////AQABASoAAAAAAAAAAA4BAwEFAAAAwO5tAAIBAAAAAAAAAGMAAAAAAAAAgN3bAQEC/v//////
+                ////AQACAioAAAAAAAAAAA4BAwEFAAAAwO5tAAIBAAAAAAAAAGMAAAAAAAAAgN3bAQED/v//////////AQECAioAAAAAAAAA
+                AAEBAgEAAAAAAAAAYwAAAAAAAACA3dsBAQT+//////////8BAwA=""");
+        byte[] snapshot = Base64.getMimeDecoder().decode("""
+                AcDubYDxBIDxBAH///////////8BA8LubQIEAAAABQAAAMjubQIEAAAABQAAAM7ubQEFAAAAAQEAAAAAAAAAYwAAAAAAAACA
+                3dsBAYDxBAOA8QT///////////8BAAEAAgEqAAAAAAAAAGMAAAAAAAAAAQGA8QQAAAAAAAEOAQPC7m0CKgAAAAAAAABjAAAA
+                AAAAAAICgPEEAAAAAQABDgEDzu5t""");
+        for (Runnable load : List.<Runnable>of(() -> machine.apply(1, command), () -> machine.restore(snapshot))) {
+            machine = new SessionMachine(1, 3);
+            load.run();
+            Link link = new Link(1, HOUR_MS);
+            assertThat(link.opened.resumed()).isTrue();
+            assertThat(times(link.publish(1, true))).containsExactly(900_001L);
+            assertThat(link.publish(2, true)).isEqualTo(Status.SETTLED);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.surety.server.mqtt;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.Action;
 import io.surety.api.MqttSessions.Answer;
@@ -35,7 +36,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's dealings with its client's replicated session. A message that needs no time takes no step there.
+ * One connection's dealings with its client's replicated session. Most messages that need no time take no step there.
  * Used on the connection's loop, where its futures complete too.
  */
 final class ClientSession {
@@ -155,6 +156,14 @@ final class ClientSession {
 
     private void touch() {
         var _ = insist(Visit.PATIENCE, () -> act(new Touch(subscriptions)));
+    }
+
+    /** Whether a message enters the session even with its own time, since a later mapping may read its resend otherwise. */
+    boolean holdsIdOf(long envelope, String topic) {
+        return Envelope.qos(envelope) == MqttQoS.EXACTLY_ONCE
+                && connection.expiryMs() > 0
+                && opened != null
+                && Topics.streamNamedBy(topic).isEmpty();
     }
 
     /** Makes one attempt. */

@@ -100,6 +100,7 @@ final class Inbox {
         long earlier = Envelope.mayRepeat(envelope) ? lastWithId(Envelope.packetId(envelope), number - 1) : answered;
         boolean ordinary = ending == null
                 && earlier == answered
+                && !session.holdsIdOf(envelope, topic)
                 && client.role != Role.READ
                 && Envelope.packetBytes(envelope) <= Device.MAX_PACKET_BYTES;
         if (ordinary && desk.gather(this, number, topic, payload)) {
@@ -151,6 +152,7 @@ final class Inbox {
                 number,
                 packetId != 0 && Envelope.repeated(envelope),
                 arrival.streams().clusterTimeBeforePauseMs());
+        publication.holdsId = session.holdsIdOf(envelope, topic);
         Unanswered first = Envelope.mayRepeat(envelope) ? firstSendOf(publication) : null;
         CompletableFuture<Outcome> outcome = first != null
                 ? first.outcome()

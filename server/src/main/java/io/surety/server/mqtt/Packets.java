@@ -76,7 +76,9 @@ final class Packets extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void take(ByteBuffer in) {
-        heardAtNs = System.nanoTime();
+        if (in.hasRemaining()) {
+            heardAtNs = System.nanoTime();
+        }
         byte[] bytes = desk.bytes;
         try {
             while (in.hasRemaining()) {

@@ -73,7 +73,7 @@ final class Parcel {
         this.publisher = publisher;
         this.stream = stream;
         open = rows.chunk();
-        needTime = rows.needTime();
+        needTime = (BitSet) rows.needTime().clone();
         this.arrivalMs = arrivalMs;
         rowsInMessage = rows.chunk().rows();
         messageRows = IntStream.range(0, rowsInMessage).toArray();
@@ -123,6 +123,17 @@ final class Parcel {
         }
     }
 
+    private void replaceOwnTime(Stamp stamp) {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        long[] timesMs = readings.longs(readings.schema().timeColumn());
+        for (int reading = 0; reading < readings.size(); reading++) {
+            if (stamp.rows().get(messageRowOf(reading)) && timesMs[reading] != stamp.timeMs()) {
+                timesMs[reading] = stamp.timeMs();
+                needTime.set(messageRowOf(reading));
+            }
+        }
+    }
+
     /** Under a manual clock there is only the one time to give. */
     private Wish wish(long timeMs) {
         BitSet rows = new BitSet(0);
@@ -163,6 +174,8 @@ final class Parcel {
         Attempts attempts = new Attempts(visit);
         if (stamped() && timeless().length > 0) {
             visit.device().stampInTurn(attempts.takeTurn(), attempts.over);
+        } else if (visit.publication().holdsId && open.readings().size() > 0) {
+            attempts.enterAndSend();
         } else {
             attempts.send();
         }
@@ -371,22 +384,51 @@ final class Parcel {
             var _ = visit.session()
                     .bind(visit.publication(), wish(timeMs), bound)
                     .whenComplete((reply, thrown) -> {
-                        SuretyException failure =
-                                thrown == null ? ClientSession.failureOf(reply) : Failures.explainIngest(thrown);
                         if (reply instanceof Stamped times) {
                             sendWith(times);
-                        } else if (failure == null) {
-                            visit.publication().savedByStamp = true;
-                            if (reply instanceof MqttSessions.Kept(String reason)) {
-                                visit.publication().keptFor = reason;
-                            }
-                            finish(null);
-                        } else if (Status.SUPERSEDED.equals(reply)) {
-                            giveUp(failure);
                         } else {
-                            retry(Visit.RETRY_MS, this::stampAgain, failure);
+                            notStamped(reply, thrown, this::stampAgain);
                         }
                     });
+        }
+
+        /** Rows that share a time of their own leave it with the session, unless an earlier send has given them another. */
+        void enterAndSend() {
+            ReadingBatch readings = Objects.requireNonNull(open).readings();
+            long[] timesMs = readings.longs(readings.schema().timeColumn());
+            BitSet rows = new BitSet(0);
+            for (int reading = 0; reading < readings.size(); reading++) {
+                rows.set(messageRowOf(reading), timesMs[reading] == timesMs[0]);
+            }
+            var _ = visit.session()
+                    .bind(visit.publication(), new Wish(stream.id(), rows, List.of(), timesMs[0]), false)
+                    .whenComplete((reply, thrown) -> {
+                        if (reply instanceof Stamped times) {
+                            times.stamps().forEach(Parcel.this::replaceOwnTime);
+                            bound = stamped();
+                            leftInDoubt = times.inherited();
+                            send();
+                        } else if (Status.FULL.equals(reply)) {
+                            send();
+                        } else {
+                            notStamped(reply, thrown, this::enterAndSend);
+                        }
+                    });
+        }
+
+        private void notStamped(MqttSessions.Reply reply, @Nullable Throwable thrown, Runnable again) {
+            SuretyException failure = thrown == null ? ClientSession.failureOf(reply) : Failures.explainIngest(thrown);
+            if (failure == null) {
+                visit.publication().savedByStamp = true;
+                if (reply instanceof MqttSessions.Kept(String reason)) {
+                    visit.publication().keptFor = reason;
+                }
+                finish(null);
+            } else if (Status.SUPERSEDED.equals(reply)) {
+                giveUp(failure);
+            } else {
+                retry(Visit.RETRY_MS, again, failure);
+            }
         }
 
         private long clockMs() {

@@ -16,6 +16,9 @@ final class Publication {
     /** Its DUP flag. */
     final boolean repeated;
 
+    /** See {@link ClientSession#holdsIdOf}. */
+    boolean holdsId;
+
     /** Whether a row of it is saved under a time that it was given. */
     boolean savedByStamp;
 

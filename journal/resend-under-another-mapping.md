@@ -1,0 +1,13 @@
+# A resend counted twice after a change of mapping or token
+
+**Found by** an independent test of the ways in which readings come in, and another against the standards (B30).
+
+**Cause.** A message with its own time neither entered the session nor asked it. A session is named by client id and token.
+
+**Fix.** At QoS 2 in a lasting session, a mapped message leaves its own time with the session, and takes any that an earlier send was given. If the sessions are full it goes on without.
+
+**Cost.** Such messages take three commits, are not gathered in rounds, and wait while their group is down.
+
+**Still open.** A new token still means a new session. Naming sessions by role needs a second name for a client whose id another token is using, and a look-up of the names that 0.3.0 stored, in other groups. It was designed, and not built for lack of time.
+
+**Tests.** `MqttSessionsTest.aResendCountsOnceThoughItsMappingHasChanged`. `SessionNamesTest` is expected to fail.
