@@ -1,6 +1,7 @@
 package io.surety.consensus;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Deterministic state that a group replicates. Every call comes on the machine's own loop; an exception halts the node. */
 public interface ReplicatedMachine<R> {
@@ -19,4 +20,12 @@ public interface ReplicatedMachine<R> {
     }
 
     void restore(byte[] snapshot);
+
+    /**
+     * How this copy has turned out to differ from the group's, or null. Its replica then takes no more part in the group, and
+     * keeps all that it has stored, since the leader may be the one that is wrong. Called on any loop.
+     */
+    default @Nullable String flaw() {
+        return null;
+    }
 }

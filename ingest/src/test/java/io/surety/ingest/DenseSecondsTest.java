@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readings that sit in tiles are charged for those. */
 class DenseSecondsTest implements PartitionListener {
-    private static final StreamSchema SCHEMA = new StreamSchema(
+    static final StreamSchema SCHEMA = new StreamSchema(
             Stream.concat(PLUGS.columns().stream().limit(3), Stream.of(new Column("load", ColumnType.BIGINT)))
                     .toList(),
             0,
@@ -155,7 +155,7 @@ class DenseSecondsTest implements PartitionListener {
         return new PartitionMachine(new PartitionSpec(SCHEMA, 0, 1, 0), () -> blocks, () -> spills, this, logs);
     }
 
-    private static ReadingBatch batchOf(long timeMs, int rows, IntToLongFunction key, IntToLongFunction load) {
+    static ReadingBatch batchOf(long timeMs, int rows, IntToLongFunction key, IntToLongFunction load) {
         ReadingBatch batch = new ReadingBatch(SCHEMA, rows);
         while (batch.size() < rows) {
             int row = batch.addRow();

@@ -33,7 +33,7 @@ final class Replay {
                 assertThat(replica.store().nextBlock(replica.store().closedThrough()))
                         .isEqualTo(Long.MAX_VALUE);
             }
-            replica.apply(index, entries.get(index));
+            replica.apply(index + 1, entries.get(index));
         }
         String seed = "seed " + stream.host.simulation().seed();
         assertThat(stream.host.await(replica.snapshot())).as(seed).isEqualTo(stream.host.await(leaderSnapshot));

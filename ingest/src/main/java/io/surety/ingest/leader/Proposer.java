@@ -149,6 +149,10 @@ public final class Proposer {
             waiting.addFirst(
                     new Pending(new Command.ClosedEverywhere(context.closedEverywhere()), 0, _ -> {}, _ -> {}));
         }
+        Command testimony = machine.testimony();
+        if (testimony != null) {
+            waiting.addFirst(new Pending(testimony, 0, _ -> {}, _ -> {}));
+        }
         if (context.sealedThrough() > machine.lateThrough()) {
             // Like the clock, a seal must not overtake batches that arrived earlier.
             waiting.add(new Pending(new Command.Close(context.sealedThrough()), 0, _ -> {}, _ -> {}));
@@ -206,7 +210,7 @@ public final class Proposer {
     /** No result waits for followers to apply such an entry. */
     private boolean onlyAddsReadings(Entry entry) {
         for (Command command : entry.commands()) {
-            if (!(command instanceof Command.Ingest)) {
+            if (!(command instanceof Command.Ingest || command instanceof Command.Witness)) {
                 return false;
             }
         }

@@ -42,6 +42,7 @@ public sealed interface Command {
             case Settle.TAG -> new Settle(PackedLists.read(in), in.getSigned());
             case Remember.TAG -> new Remember(RefusedRows.read(in));
             case Forget.TAG -> new Forget(RefusedRows.read(in));
+            case Witness.TAG -> new Witness(Formats.readList(in, Outcome::read));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -235,6 +236,16 @@ public sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             Formats.writeList(out.putByte(TAG), pages, page -> page.write(out));
+        }
+    }
+
+    /** What earlier entries did at the leader, oldest first. A replica that differs applies nothing more. */
+    record Witness(List<Outcome> outcomes) implements Command {
+        static final int TAG = 30;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeList(out.putByte(TAG), outcomes, outcome -> outcome.write(out));
         }
     }
 

@@ -86,6 +86,7 @@ final class Judge {
     private NumberedBatch numbered;
     private ReadingBatch batch;
     private long batchNumber;
+    private long savedInEntry;
 
     private int version = Formats.VERSION;
 
@@ -201,6 +202,7 @@ final class Judge {
         }
         holds.judged(clockMs);
         int[] unsaved = rows.toIntArray();
+        savedInEntry += batch.size() - unsaved.length;
         if (table != null) {
             int[] saved = IntStream.range(0, batch.size())
                     .filter(row -> Arrays.binarySearch(unsaved, row) < 0)
@@ -227,6 +229,11 @@ final class Judge {
 
     void follow(Entry entry) {
         version = entry.version();
+        savedInEntry = 0;
+    }
+
+    long savedInEntry() {
+        return savedInEntry;
     }
 
     /** The store has gained columns, or been restored. */

@@ -68,6 +68,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Judge judge;
     private final Spiller spiller;
     private final Footprint footprint;
+    private final Agreement agreement;
     private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
             (_, _) -> CompletableFuture.completedFuture(false);
 
@@ -101,6 +102,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, occupancy, table);
         spiller = new Spiller(store, spills, occupancy, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
+        agreement = new Agreement(store);
         store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
@@ -163,6 +165,16 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
     public @Nullable Command preamble() {
         return holds.recount(spec.origin());
+    }
+
+    /** At the leader, what lets the other replicas check themselves against it. It must come first in an entry. */
+    public @Nullable Command testimony() {
+        return agreement.testimony();
+    }
+
+    @Override
+    public @Nullable String flaw() {
+        return agreement.flaw();
     }
 
     public Allowances allowances() {
@@ -263,12 +275,16 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     @Override
     public Object apply(long index, byte[] encoded) {
         List<Object> results = new ArrayList<>();
-        if (stopped) {
+        if (stopped || flaw() != null) {
             return new Results(results);
         }
         Entry entry = Entry.decode(encoded);
         long closedBefore = store.closedThrough();
         long earlyBefore = early.through();
+        keepInStep(entry);
+        if (flaw() != null) {
+            return new Results(results);
+        }
         unpackedInEntry = 0;
         closesInEntry = 0;
         if (store.widen(entry.nullable())) {
@@ -303,6 +319,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             store.keys().freeThrough(store.floor());
         }
         early.forgetOld();
+        agreement.note(index, judge.savedInEntry());
         reportSize();
         if (store.closedThrough() > closedBefore) {
             listener.slidesClosed();
@@ -314,7 +331,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Override
     public CompletableFuture<byte[]> snapshot() {
-        if (stopped) {
+        if (stopped || flaw() != null) {
             return new CompletableFuture<>();
         }
         byte[] snapshot = state();
@@ -388,6 +405,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             table.restore(in);
         }
         judge.followColumns();
+        agreement.restored();
         reportSize();
         listener.restored();
     }
@@ -412,6 +430,34 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private static Spills.Range readSpills(ByteReader in, int version) {
         return version < Formats.SPILLS ? Spills.Range.NONE : Spills.Range.read(in);
+    }
+
+    /** Does nothing at a replica that matches its leader. */
+    private void keepInStep(Entry entry) {
+        // Some replicas have closed every slide up to the floor.
+        long closed = spills.oldestSlide() <= entry.floor() ? entry.floor() : Long.MIN_VALUE;
+        if (!entry.commands().isEmpty() && entry.commands().getFirst() instanceof Command.Witness witness) {
+            witness.outcomes().forEach(agreement::compare);
+            closed = Math.max(closed, witness.outcomes().getLast().closedThrough());
+        }
+        if (flaw() == null && closed > store.closedThrough()) {
+            catchUp(Math.min(closed, closableThrough(clockMs)));
+        }
+    }
+
+    /** Release 0.3.0 could leave a replica with other spills than its leader's, which no entry will call back. */
+    private void catchUp(long through) {
+        try {
+            while (store.closedThrough() < through) {
+                long slide = store.oldestPacked(through);
+                spills.takeBackOwn(slide);
+                close(slide);
+                allowances.forgetClosed();
+            }
+        } catch (MissingSlidesException missing) {
+            agreement.part("lacks readings that only it had spilled: " + missing.getMessage());
+        }
+        judge.recount();
     }
 
     private void followTerms(Entry entry, long endMs) {
@@ -495,6 +541,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                 pages.forEach(spills::takeBack);
                 judge.recount();
             }
+            case Command.Witness _ -> {}
             case Command.Sync _ -> {
                 // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
                 return Math.max(newestInUse(), StreamSchema.slideOf(endMs));

@@ -1,12 +1,15 @@
 package io.surety.storage.block;
 
 import io.surety.kernels.Kernels;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,6 +51,7 @@ public final class HashKeyTable implements KeyTable {
     private static final int MOST_SKIPPED_IDS = 8;
 
     private final KeyIndex index;
+    private final StreamSchema schema;
     private final boolean sequenced;
 
     // Of each id's newest reading. Apart from the keys, which a follower seldom needs.
@@ -67,8 +71,10 @@ public final class HashKeyTable implements KeyTable {
 
     private int sweepHand;
     private long reuses;
+    private long digest;
 
     HashKeyTable(StreamSchema schema, long seed) {
+        this.schema = schema;
         index = new KeyIndex(schema, seed);
         sequenced = schema.sequenceColumn() >= 0;
     }
@@ -237,6 +243,7 @@ public final class HashKeyTable implements KeyTable {
 
     private int put(int id, ReadingBatch batch, int row, long floor) {
         index.put(id, batch, row);
+        digest += digestOf(id);
         newestMs[id] = FREE + 1;
         oldestNewest = Math.min(oldestNewest, floor + 1);
         return id;
@@ -273,6 +280,7 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void free(int id) {
+        digest -= digestOf(id);
         index.remove(id);
         index.dropTexts(id);
         newestMs[id] = FREE;
@@ -296,15 +304,35 @@ public final class HashKeyTable implements KeyTable {
         index.clear((int)
                 Arrays.stream(newestMs, 0, idLimit).filter(ms -> ms != FREE).count());
         freeIds.clear();
+        digest = 0;
         for (int id = 0; id < idLimit; id++) {
             if (newestMs[id] == FREE) {
                 index.dropTexts(id);
                 freeIds.enqueue(id);
             } else {
                 index.add(id);
+                digest += digestOf(id);
             }
         }
         freeIds.trim();
+    }
+
+    /** Of which key has which id. It is the same at replicas that agree on that. */
+    public long digest() {
+        return digest;
+    }
+
+    private long digestOf(int id) {
+        long hash = HashCommon.murmurHash3(id + 1L);
+        for (int position = 0; position < schema.keyColumns().size(); position++) {
+            ColumnType type =
+                    schema.columns().get(schema.keyColumns().get(position)).type();
+            long part = type.kind() == ColumnType.Kind.VARCHAR
+                    ? Routing.hashOf(index.stringPart(id, position))
+                    : index.longPart(id, position);
+            hash = HashCommon.murmurHash3(hash + part);
+        }
+        return hash;
     }
 
     /** How often an id has lost its key. */
@@ -414,6 +442,7 @@ public final class HashKeyTable implements KeyTable {
             int id = sweepHand;
             sweepHand = (id + 1) % idLimit;
             if (StreamSchema.slideOf(newestMs[id]) <= floor) {
+                digest -= digestOf(id);
                 index.remove(id);
                 reuses++;
                 return id;

@@ -151,9 +151,12 @@ public final class ListedRows {
         return layout.sequenced() ? columns[layout.valueCount()][row] : 0;
     }
 
-    /** When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. */
+    /**
+     * When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. A false
+     * alarm changes where later rows go, so the number of marks must follow from the rows alone, and not from a capacity.
+     */
     boolean mayHoldKey(int keyId) {
-        int words = Integer.highestOneBit(stamps.length / Byte.SIZE | 1);
+        int words = Integer.highestOneBit(Math.max(0, 2 * size - 1) / Byte.SIZE | 1);
         if (keyMarks.length != words) {
             keyMarks = new long[words];
             markedRows = 0;

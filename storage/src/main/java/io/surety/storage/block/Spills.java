@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The packed pages of a store's open slides that have gone to disk. Spills are numbered from 1, and each is one value of a
- * log, with the same bytes at every replica. Nothing that changes the state reads one: pages come back as {@link Returned}.
- * What does read them throws {@link MissingSlidesException} if this replica's copy is damaged.
+ * log, with the same bytes at every replica. Pages come back as {@link Returned}, so a damaged copy delays no close.
+ * Whatever else reads them throws {@link MissingSlidesException} if this replica's copy is damaged.
  */
 public final class Spills {
     private static final int MOST_BYTES_A_SPILL = 2 << 20;
@@ -139,17 +139,42 @@ public final class Spills {
         return read;
     }
 
-    /** Does nothing unless the page is its slide's newest spilled one, so a repeat is harmless. */
+    /**
+     * Does nothing unless the page is its slide's newest spilled one, so a repeat is harmless. Nor are the given bytes used
+     * unless this replica's are damaged: if its spills differ from the leader's, another page may lie in the same place.
+     */
     public void takeBack(Returned page) {
         List<Stub> stubs = bySlide.get(page.slide);
-        if (stubs != null && stubs.getLast().spill == page.spill && stubs.getLast().offset == page.offset) {
-            Stub stub = stubs.removeLast();
-            readingsOf(page.slide).packedToChange().takeBack(pageOf(stub, page.bytes));
-            pagesBySpill.compute(stub.spill, (_, count) -> count > 1 ? count - 1 : null);
-            pages--;
-            if (stubs.isEmpty()) {
-                bySlide.remove(page.slide);
+        Stub stub = stubs == null ? null : stubs.getLast();
+        if (stub != null
+                && stub.spill == page.spill
+                && stub.offset == page.offset
+                && stub.length == page.bytes.length) {
+            PackedRows.Page own;
+            try {
+                own = load(stub);
+            } catch (MissingSlidesException _) {
+                own = pageOf(stub, page.bytes);
             }
+            replaceNewestStub(page.slide, own);
+        }
+    }
+
+    /** Brings back all of a slide's pages from this replica's disk. */
+    public void takeBackOwn(long slide) {
+        while (bySlide.get(slide) instanceof List<Stub> stubs) {
+            replaceNewestStub(slide, load(stubs.getLast()));
+        }
+    }
+
+    private void replaceNewestStub(long slide, PackedRows.Page page) {
+        List<Stub> stubs = Objects.requireNonNull(bySlide.get(slide));
+        Stub stub = stubs.removeLast();
+        readingsOf(slide).packedToChange().takeBack(page);
+        pagesBySpill.compute(stub.spill, (_, count) -> count > 1 ? count - 1 : null);
+        pages--;
+        if (stubs.isEmpty()) {
+            bySlide.remove(slide);
         }
     }
 
