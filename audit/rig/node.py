@@ -47,7 +47,12 @@ class Node:
         self.started = time.time()
         with self.log.open("a") as log:
             self._process = subprocess.Popen(
-                [*self.host.enter, *command, f"--seeds={seeds}"], stdout=log, stderr=log, env=environment
+                [*self.host.enter, *command, f"--seeds={seeds}"],
+                stdout=log,
+                stderr=log,
+                env=environment,
+                # When a shell ends, the kernel hangs up on any of its process groups that has a paused member.
+                start_new_session=True,
             )
 
     def signal(self, number: Signals) -> None:

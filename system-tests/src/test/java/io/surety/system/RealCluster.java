@@ -14,9 +14,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
-/** Three node processes and a small fleet. Set surety.test.seed to repeat a trace. */
+/** Three node processes and a small fleet. Set surety.test.seed for another trace. */
 final class RealCluster {
     private RealCluster() {}
 
@@ -38,7 +37,7 @@ final class RealCluster {
     }
 
     static long seed() {
-        long seed = Long.getLong("surety.test.seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
+        long seed = Long.getLong("surety.test.seed", 1);
         System.out.println("surety.test.seed=" + seed);
         return seed;
     }

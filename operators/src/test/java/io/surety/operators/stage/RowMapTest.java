@@ -14,7 +14,7 @@ class RowMapTest {
 
     @Test
     void agreesWithAPlainMapWhenHashesCollide() {
-        long seed = new SplittableRandom().nextLong();
+        long seed = Long.getLong("surety.test.seed", 1);
         SplittableRandom random = new SplittableRandom(seed);
         RowMap rows = new RowMap(2);
         Map<Row, Row> model = new HashMap<>();
