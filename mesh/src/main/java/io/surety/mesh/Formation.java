@@ -117,7 +117,7 @@ public final class Formation {
         return Objects.requireNonNull(identity);
     }
 
-    /** Whether an earlier release was the last to use this directory. */
+    /** Whether a release before 0.3 was the last to use this directory. */
     public boolean predatesLineage() {
         return predatesLineage;
     }
