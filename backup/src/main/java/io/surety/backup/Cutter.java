@@ -25,10 +25,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Takes a {@link Cut} without stopping the cluster. The control group goes first, so the partitions' snapshots have the input
- * of all that it had decided. Whether they also agree with it, and with each other, is checked afterwards. Used on the main loop.
+ * Takes a {@link Cut} without stopping the cluster. Each snapshot follows those of what is made from it: derived
+ * streams go first, or they could hold a result that is then decided again. Then comes the control group, and last the
+ * readings. Whether they also agree with it, and with each other, is checked afterwards. Used on the main loop.
  */
 public record Cutter(Links links, ControlView control, long clusterId) {
     private static final long PATIENCE_MS = 3_000;
@@ -36,12 +38,19 @@ public record Cutter(Links links, ControlView control, long clusterId) {
 
     /** Pins the history too. If it fails as unavailable, another try may succeed. */
     public CompletableFuture<Cut> cut(long backupId) {
-        CompletableFuture<ControlSnapshot> taken = Async.then(
+        return Async.then(
                 loop(),
-                control.ask(ControlSnapshot.PIN, backupId, PATIENCE_MS),
-                _ -> control.ask(ControlSnapshot.TAKE, true, PATIENCE_MS));
-        return Async.then(loop(), taken, snapshot -> {
+                Async.then(loop(), control.ask(ControlSnapshot.PIN, backupId, PATIENCE_MS), control::reached),
+                pinned -> Async.then(
+                        loop(),
+                        capturePartitions(pinned.map(), true, new Cut.Order(backupId, pinned.version())),
+                        derived -> cutAfter(backupId, pinned, derived)));
+    }
+
+    private CompletableFuture<Cut> cutAfter(long backupId, ControlState pinned, List<Cut.OfPartition> derived) {
+        return Async.then(loop(), control.ask(ControlSnapshot.TAKE, true, PATIENCE_MS), snapshot -> {
             ControlState state = snapshot.state();
+            requireSameStreams(state, pinned);
             Backups.Pin pin = state.map()
                     .backups()
                     .pin(backupId)
@@ -52,7 +61,9 @@ public record Cutter(Links links, ControlView control, long clusterId) {
             CompletableFuture<List<Cut.OfKept>> kept = captureKept(state.map(), order);
             CompletableFuture<Cut> cut = Async.then(
                     loop(),
-                    capturePartitions(state.map(), order),
+                    capturePartitions(state.map(), false, order)
+                            .thenApply(sources -> Stream.concat(derived.stream(), sources.stream())
+                                    .toList()),
                     partitions ->
                             kept.thenApply(found -> new Cut(clusterId, pin.sinceMs(), snapshot, partitions, found)));
             return Async.then(
@@ -74,8 +85,10 @@ public record Cutter(Links links, ControlView control, long clusterId) {
     }
 
     /** A stream follows those that are derived from it, or it might still have a slide open that they had taken in. */
-    private CompletableFuture<List<Cut.OfPartition>> capturePartitions(ClusterMap map, Cut.Order order) {
+    private CompletableFuture<List<Cut.OfPartition>> capturePartitions(
+            ClusterMap map, boolean ofDerived, Cut.Order order) {
         NavigableMap<Integer, List<StreamEntry>> byDepth = map.startedStreams().stream()
+                .filter(stream -> stream.derived() == ofDerived)
                 .collect(Collectors.groupingBy(
                         stream -> new Graph(map).streamsBehind(stream).size(), TreeMap::new, Collectors.toList()));
         List<CompletableFuture<List<Cut.OfPartition>>> captures = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.surety.control.ControlSnapshot;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Part;
 import io.surety.control.catalog.Restoration;
 import io.surety.control.catalog.StreamEntry;
@@ -22,6 +23,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,8 +134,7 @@ public final class Restore {
                 latest.stream().mapToLong(RestoreSteps.Offer::wallMs).sorted().toArray()[(latest.size() - 1) / 2];
         ControlState saved = control.state();
         List<Backups.Gap> gaps = saved.map().startedStreams().stream()
-                .filter(stream -> stream.definition().wallClock())
-                .map(stream -> gapOf(saved.map(), stream, nowMs))
+                .flatMap(stream -> gapsOf(saved.map(), stream, nowMs))
                 .toList();
         return Restoration.of(
                 saved,
@@ -153,21 +155,33 @@ public final class Restore {
         return kept ? saved : usual.unless(survive, null);
     }
 
-    private Backups.Gap gapOf(ClusterMap map, StreamEntry stream, long nowMs) {
+    /** A derived stream lacks just what its sources do, whatever its own clock, and however far behind them it was. */
+    private Stream<Backups.Gap> gapsOf(ClusterMap map, StreamEntry stream, long nowMs) {
+        return Stream.concat(Stream.of(stream), new Graph(map).streamsBehind(stream).stream())
+                .filter(source -> !source.derived() && source.definition().wallClock())
+                .map(source -> gapOf(map, stream, source, nowMs))
+                .distinct()
+                .sorted(Comparator.comparingLong(Backups.Gap::from));
+    }
+
+    private Backups.Gap gapOf(ClusterMap map, StreamEntry stream, StreamEntry source, long nowMs) {
         if (nowMs < index.atMs() - CLOCK_SLACK_MS) {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
                     "the nodes' clocks say " + Instant.ofEpochMilli(nowMs) + ", but the backup was taken at "
                             + Instant.ofEpochMilli(index.atMs()));
         }
-        Long from = index.wholeThrough().get(stream.id());
+        Long from = index.wholeThrough().get(source.id());
         if (from == null) {
-            throw BackupIndex.damaged("its index lacks stream " + stream.name());
+            throw BackupIndex.damaged("its index lacks stream " + source.name());
         }
         SortedMap<Long, Long> decided = new TreeMap<>();
         map.tasksOf(stream.id())
                 .forEach(task -> decided.put(task.id(), control.decidedThrough(FeedId.results(task.id()))));
-        return new Backups.Gap(stream.id(), from, Math.max(from + 1, StreamSchema.slideOf(nowMs)), decided);
+        long restored = Math.max(from + 1, StreamSchema.slideOf(nowMs));
+        long reached =
+                Math.max(restored, StreamSchema.slideOf(nowMs + source.schema().aheadMs()));
+        return new Backups.Gap(stream.id(), from, reached, decided, restored);
     }
 
     private void requireRoom(List<RestoreSteps.Offer> offers, Map<String, List<String>> holders) {

@@ -31,6 +31,7 @@ import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +62,7 @@ public final class Salvage {
     private final KeptReplay keptReplay;
     private final CopyProgress progress;
     private final Map<String, Furthest> furthest = new TreeMap<>();
+    private final Map<FeedId, Long> floors = new HashMap<>();
     private final Map<String, String> partsByPath = new TreeMap<>();
     private final List<CompletableFuture<Boolean>> forces = new ArrayList<>();
 
@@ -142,9 +144,8 @@ public final class Salvage {
         SlideLog spills = copyLog(from.copy, FeedPaths.spills(feed));
         ReplayedPartition partition = new ReplayedPartition(stream.specOf(entry), from.log, blocks, spills);
         PartitionImage image = partition.image();
-        boolean retired = entry.through() != PartitionEntry.UNDECIDED;
+
         if (!partition.answersFor(entry.after(), entry.through())
-                || (retired && image.closedThrough() < entry.through())
                 || partition.knowsMoreColumnsThan(stream.schema())
                 || partition.knowsLaterTermsThan(stream.terms())) {
             throw refusal("stream " + stream.name() + " was split or changed while the copies were made, and " + title
@@ -168,10 +169,17 @@ public final class Salvage {
         blocks.cutAfter(closed);
         spills.cutAfter(image.spills().through());
         keep(stream, entry, image, blocks, spills);
-        // One that was split, and is whole, says nothing of the stream's later slides.
-        return retired && whole == closed
-                ? new FreshStart.Found(floor, Long.MAX_VALUE, Long.MAX_VALUE, partition.clockMs(), closed)
-                : new FreshStart.Found(floor, whole, partition.clockMs(), partition.clockMs(), closed);
+        FreshStart.Found left = new FreshStart.Found(floor, whole == closed ? Math.max(whole, entry.after()) : whole, partition.clockMs(), partition.clockMs(), closed);
+floors.put(feed, floor);
+if (closed < entry.after()) {
+// It imports the rest once it is restored. Parents come first in a stream's list.
+FeedId parent = FeedId.blocks(stream.id(), Objects.requireNonNull(entry.parent()).number());
+if (floors.getOrDefault(parent, Long.MAX_VALUE) > closed) {
+throw refusal(title + " in " + from.copy.name + " is older than all that the partition it was split from still has; give later copies");
+}
+}
+// One that was split, and is whole, says nothing of the stream's later slides.
+return whole >= entry.through() ? new FreshStart.Found(floor, Long.MAX_VALUE, Long.MAX_VALUE, partition.clockMs(), closed) : left;
     }
 
     /** A derived stream begins afresh with its tasks, but restored nodes would not found its groups themselves. */

@@ -22,7 +22,7 @@ final class ResultPrinter {
 
     private static final ObjectReader EXACT =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-    private static final List<String> QUALITY_FIELDS = List.of("level", "rank_error", "coverage");
+    private static final List<String> QUALITY_FIELDS = List.of("level", "rank_error", "coverage", "gap");
 
     private final Format format;
     private final int rowsShown;
@@ -52,7 +52,8 @@ final class ResultPrinter {
         }
         List<String> windowEnd = List.of(text(result.path("window_end")));
         List<String> quality = QUALITY_FIELDS.stream()
-                .map(field -> text(result.path("quality").path(field)))
+                .map(result.path("quality")::path)
+                .map(value -> value.isArray() ? range(value) : text(value))
                 .toList();
         result.path("rows").forEach(row -> lines.add(join(windowEnd, texts(row), quality)));
         StringWriter text = new StringWriter();
@@ -101,7 +102,7 @@ final class ResultPrinter {
             parts.add("(" + text(quality.path("cause")) + ")");
         }
         if (quality.has("gap")) {
-            parts.add("gap=" + String.join("..", texts(quality.path("gap"))));
+            parts.add("gap=" + range(quality.path("gap")));
         }
         parts.add("slide_readings=" + text(result.path("slide_readings")));
         result.path("globals")
@@ -111,6 +112,10 @@ final class ResultPrinter {
 
     private static List<String> join(List<String> first, List<String> second, List<String> third) {
         return Stream.of(first, second, third).flatMap(List::stream).toList();
+    }
+
+    private static String range(JsonNode ends) {
+        return String.join("..", texts(ends));
     }
 
     private static List<String> texts(JsonNode array) {

@@ -13,13 +13,20 @@ class ResultPrinterTest {
              "columns": ["name", "total"], "rows": [["a,\\"b", 123456789012345678.901], ["c", null]]}""";
 
     @Test
+    void csvShowsAGap() {
+        assertThat(new ResultPrinter(Format.CSV, 0)
+                        .render(RESULT.replace("\"degraded\"", "\"gap\": [7, 9], \"degraded\"")))
+                .endsWith(",0.8,7..9\n");
+    }
+
+    @Test
     void csvHasOneHeaderAndKeepsEveryDigit() {
         ResultPrinter printer = new ResultPrinter(Format.CSV, 0);
         String rows = """
-                1800000001,"a,""b",123456789012345678.901,approximate,0.0000001,0.8
-                1800000001,c,,approximate,0.0000001,0.8
+                1800000001,"a,""b",123456789012345678.901,approximate,0.0000001,0.8,
+                1800000001,c,,approximate,0.0000001,0.8,
                 """;
-        assertThat(printer.render(RESULT)).isEqualTo("window_end,name,total,level,rank_error,coverage\n" + rows);
+        assertThat(printer.render(RESULT)).isEqualTo("window_end,name,total,level,rank_error,coverage,gap\n" + rows);
         assertThat(printer.render(RESULT)).isEqualTo(rows);
         assertThat(printer.render("{\"window_end\": 1, \"rows\": []}")).isEmpty();
     }

@@ -85,7 +85,9 @@ class BackupTest {
         long from = gap.get(0).asLong();
         long to = gap.get(1).asLong();
         assertThat(from).isBetween(open - 1, open + 1);
-        assertThat(to).isBetween(restoredAt + 1, restoredAt + 2);
+        // A lost reading may have been sent 10 s ahead.
+        assertThat(to).isBetween(restoredAt + 11, restoredAt + 12);
+        fleet.run(10);
         Map.of("each", 1, "sums", BackedUpFleet.WINDOW_SECONDS).forEach((task, seconds) -> {
             for (JsonNode result : fleet.results(task, fleet.first(), to + seconds + 1)) {
                 long end = result.get("window_end").asLong();

@@ -148,6 +148,22 @@ class SalvageTest {
     }
 
     @Test
+    void soIsASplitWhoseParentStillHasOpenSeconds() {
+        fleet.start(", partitions: 1");
+        fleet.simulation.await(fleet.startApplying(", partitions: 2"));
+        while (fleet.cluster.status(0).streams().getFirst().partitions().stream()
+                .noneMatch(part -> part.state().equals("retired"))) {
+            fleet.run(1);
+        }
+        fleet.run(1);
+        fleet.promise();
+        IntStream.range(0, 6).forEach(this::copy);
+
+        restore();
+        goOnAndCheck();
+    }
+
+    @Test
     void keptMessagesAreRestored() {
         KeptBatches kept = fleet.cluster.gateway(0).kept();
         for (int batch = 0; batch < 4; batch++) {

@@ -4,6 +4,9 @@ import static io.surety.api.ResultQuery.Rows.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.ClusterStatus;
+import io.surety.backup.Salvage;
+import io.surety.platform.sim.SimulatedMachine;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.QueryPlan;
@@ -13,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An earlier release could store a plan that was made for a deleted stream of the same name. */
 class StalePlanTest {
@@ -52,6 +56,25 @@ class StalePlanTest {
         homes.apply("", Homes.task("t", SUMS, ""));
         homes.run(6);
         assertThat(homes.status("t").state()).isEqualTo("running");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysStoppedThroughARestore(boolean salvaged) {
+        runStored("home load plug", "home", "SELECT SUM(load) AS s FROM HOP GROUP BY window_end");
+        BackupMachine operator = new BackupMachine(homes.simulation);
+        if (salvaged) {
+            SimulatedMachine shelf = homes.simulation.machine("copy:1");
+            shelf.disk().restore(homes.cluster.machine(0).disk().copy());
+            operator.salvage(List.of(new Salvage.Copy("copy", shelf.boot().disk())));
+        } else {
+            operator.backUp(homes.cluster);
+        }
+
+        assertThat(operator.restore(3).status(0).tasks())
+                .filteredOn(task -> task.name().equals("t"))
+                .map(ClusterStatus.TaskStatus::state)
+                .containsExactly("failing");
     }
 
     @Test

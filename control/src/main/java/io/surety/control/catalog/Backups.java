@@ -4,12 +4,14 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backups that are being taken of a cluster, and the time that restores have given up before it.
@@ -43,8 +45,18 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
      * The time [from, to), in epoch seconds, of which a restore has given up a stream's readings.
      *
      * @param decided by task id, the last result that was decided before the backup. Those keep their labels.
+     * @param openAfter the slide past which readings are taken again, though some that were sent ahead are lost; null for {@code to}
      */
-    public record Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
+    public record Gap(
+            long streamId,
+            long from,
+            long to,
+            SortedMap<Long, Long> decided,
+            @Nullable Long openAfter) {
+        public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
+            this(streamId, from, to, decided, null);
+        }
+
         boolean touches(TaskEntry task, long windowEnd) {
             return task.streamId() == streamId
                     && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
@@ -119,7 +131,7 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
     public long givenUpThrough(long streamId) {
         return gaps.stream()
                 .filter(gap -> gap.streamId == streamId)
-                .mapToLong(Gap::to)
+                .mapToLong(gap -> Objects.requireNonNullElse(gap.openAfter, gap.to))
                 .reduce(Long.MIN_VALUE, Math::max);
     }
 

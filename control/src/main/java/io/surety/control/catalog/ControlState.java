@@ -188,11 +188,15 @@ public record ControlState(
     }
 
     /**
-     * A slide that a partition is known to have closed, since counts or rows that were made from it are safe.
+     * A slide that a partition is known to have closed, since counts or rows that were made from it are safe. It says
+     * nothing of a derived stream, which makes a lost slide again.
      *
      * @param decidedClosed by task id, a slide that its results show to be closed. The marks trail those.
      */
     public long knownClosed(StreamEntry stream, PartitionEntry partition, Map<Long, Long> decidedClosed) {
+        if (stream.derived()) {
+            return Long.MIN_VALUE;
+        }
         long closed = Long.MIN_VALUE;
         for (CountsEntry counts : stream.counts()) {
             long safe = markOf(FeedId.counts(counts.id(), 0)).safe();

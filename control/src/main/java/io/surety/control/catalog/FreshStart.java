@@ -64,6 +64,7 @@ public final class FreshStart {
         draft.put(new Backups(List.of(), List.copyOf(gaps)));
         Manifest declared = saved.manifest();
         CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
+        TaskStop.carryLasting(saved.map(), draft);
         return draft.state();
     }
 }

@@ -29,6 +29,7 @@ public final class Restoration {
         old.streams().forEach(draft::put);
         old.tasks().forEach(draft::put);
         old.vertices().forEach(draft::put);
+        TaskStop.carryLasting(old, draft);
         saved.webhooks().forEach(webhook -> draft.put(webhook.restored()));
         if (old.kept() != null) {
             draft.put(old.kept());

@@ -14,6 +14,16 @@ public record TaskStop(long after, String cause) {
         return new TaskStop(Long.MIN_VALUE, cause);
     }
 
+    /** Such a stop is for the plan, so it holds for whichever task has taken that over. */
+    static void carryLasting(ClusterMap old, Draft draft) {
+        ClusterMap map = draft.map();
+        old.stopped()
+                .forEach((id, stop) -> old.task(id)
+                        .filter(_ -> !stop.mayEnd())
+                        .flatMap(task -> map.task(task.name()))
+                        .ifPresent(task -> draft.setStop(task.id(), stop)));
+    }
+
     public boolean mayEnd() {
         return after != Long.MIN_VALUE;
     }

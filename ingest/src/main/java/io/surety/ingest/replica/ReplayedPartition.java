@@ -40,11 +40,9 @@ public final class ReplayedPartition {
         return machine.store().floor();
     }
 
-    /** Whether it has taken over just the slides (after, through], and has all that it imports. */
+    /** Whether it has taken over just the slides (after, through]. */
     public boolean answersFor(long after, long through) {
-        return machine.tenure().after() == after
-                && machine.tenure().through() == through
-                && machine.store().closedThrough() >= after;
+        return machine.tenure().after() == after && machine.tenure().through() == through;
     }
 
     public boolean knowsMoreColumnsThan(StreamSchema schema) {

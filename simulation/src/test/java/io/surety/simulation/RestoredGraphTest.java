@@ -1,0 +1,79 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The labels of joins and readers, after a restore. */
+class RestoredGraphTest {
+    private static final String SECONDS = "TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
+    private static final String JOIN = """
+            streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, key: [home], time: ts, lateness: 1s, clock: %s}}
+            tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, key: [home], time: ts, lateness: 1s, clock: %s}}
+            tasks:
+              joined:
+                sql: SELECT feeder, SUM(a) AS a FROM %s AS r JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home GROUP BY window_end, feeder
+                contract: {ceiling: 10m}
+            """;
+
+    private final Grid grid = new Grid(1, 3);
+
+    @ParameterizedTest
+    @CsvSource({"manual, wall, readings", "wall, manual, homes"})
+    void aJoinHasJustTheGapOfItsLiveSide(String ofReadings, String ofHomes, String manual) {
+        grid.apply(JOIN.formatted(ofReadings, ofHomes, SECONDS));
+        advance(manual);
+        grid.run(20);
+        long backedUp = now();
+        grid.restore(5);
+        grid.run(20);
+        advance(manual);
+
+        assertThat(grid.results("joined", backedUp - 10, backedUp - 5))
+                .noneMatch(result -> result.get("quality").has("gap"));
+        assertThat(grid.results("joined", backedUp + 2, backedUp + 14))
+                .allMatch(result -> result.get("quality").has("gap"));
+    }
+
+    /** The slow network has a result decided between any two of the snapshots. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 800})
+    void aReaderHasTheRowsThatItsInputEndsUpWith(int phaseMs) {
+        grid.declare("max_rate: 100");
+        grid.apply("""
+                tasks:
+                  early:
+                    sql: SELECT MEDIAN(a) AS a FROM HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND) GROUP BY window_end
+                    contract: {quality: {rank_error: 0.49}, ceiling: 1s}
+                  copy: {sql: SELECT a FROM early, contract: {ceiling: 6s, fallback: {inherit: true}}}
+                  second: {sql: SELECT a FROM copy, contract: {ceiling: 6s, fallback: {inherit: true}}}
+                  third: {sql: SELECT a FROM second, contract: {ceiling: 6s, fallback: {inherit: true}}}
+                """);
+        grid.goLive();
+        IntStream.range(0, 3)
+                .forEach(node -> grid.simulation
+                        .network()
+                        .delaySending(grid.cluster.machine(node).address(), 30));
+        grid.simulation.runFor(20_000 + phaseMs);
+        long at = now();
+        grid.restore(1);
+        grid.run(15);
+
+        assertThat(grid.results("copy", at - 3, at + 3))
+                .map(Grid::rowsOf)
+                .isEqualTo(grid.results("early", at - 3, at + 3).stream()
+                        .map(Grid::rowsOf)
+                        .toList());
+    }
+
+    private void advance(String stream) {
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock(stream, grid.simulation.nowMs()));
+    }
+
+    private long now() {
+        return grid.simulation.nowMs() / 1000;
+    }
+}
