@@ -54,7 +54,7 @@ class RemovalAfterAMissedMoveTest extends Restoring {
     }
 
     @Test
-    void tasksWhoseLostResultsCannotBeMadeAgainAreDeletedAndNotAnsweredWrongly() {
+    void tasksWhoseLostResultsCannotBeMadeAgainBeginAfreshAndAreNotAnsweredWrongly() {
         makeAndSplitWithoutTheFirst("1s");
         closeThrough(1_000);
         send(1_000, 1_003, 1);
@@ -64,9 +64,9 @@ class RemovalAfterAMissedMoveTest extends Restoring {
         loseTwoAndRecover();
 
         assertThat(allReasons()).isEmpty();
-        assertThat(cluster.status(0).tasks()).isEmpty();
+        assertThat(cluster.status(0).tasks()).hasSize(2);
         assertThat(cluster.status(0).decisions()).anyMatch(made -> made.cause().contains("their input is gone"));
-        declare(withPartitions(4));
+
         send(1_003, 1_005, 1);
         assertThat(sums(0, "homes", 1_005)).endsWith(20L, 40L, 60L, 80L, 100L);
     }

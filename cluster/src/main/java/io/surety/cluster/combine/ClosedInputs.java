@@ -70,7 +70,8 @@ public final class ClosedInputs {
 
     /** The slide up to which every branch has answered for this range. */
     public long through(ValueRange range) {
-        long through = Long.MAX_VALUE;
+        // A partition that was taken back has slides past its fence.
+        long through = owners.stream().mapToLong(PartitionEntry::through).reduce(Long.MAX_VALUE, Math::min);
         for (Input input : inputs) {
             if (!input.pendingRange.equals(range)) {
                 input.pending = NOTHING;

@@ -93,7 +93,12 @@ final class Handover {
                     long startedMs = nowMs();
                     int mostBytes = Math.min(request.mostBytes(), mostImportBytes());
                     Extract extract = partition.extract(
-                            request.keys(), request.after(), request.skipped(), through, mostBytes, request.withBase());
+                            request.keys(),
+                            request.after(),
+                            request.skipped(),
+                            Math.min(through, request.through()),
+                            mostBytes,
+                            request.withBase());
                     return request.paced()
                             ? Async.after(loop, restMs(extract, mostBytes, nowMs() - startedMs), extract)
                             : CompletableFuture.completedFuture(extract);
@@ -211,7 +216,8 @@ final class Handover {
                                 partition.closedThrough()
                                         == Objects.requireNonNull(entry.parent())
                                                 .origin(),
-                                true));
+                                true,
+                                entry.after()));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();

@@ -36,6 +36,7 @@ final class RingPart implements Site<CountsMerge> {
     private final OperatorHost<CountsMerge> host;
     private final RecentSlides recent = new RecentSlides();
     private CountsEntry counts;
+    private long lastSafe = Long.MIN_VALUE;
     private long settled = Long.MIN_VALUE;
     private RangeCalls.Collected lastCollected = new RangeCalls.Collected(Long.MIN_VALUE, Long.MIN_VALUE);
 
@@ -76,7 +77,10 @@ final class RingPart implements Site<CountsMerge> {
     /** Leaves the slides that two peers hold to be copied from them, which costs less, and whose blocks may be gone. */
     void skipTo(long safe) {
         long held = ring.log().heldThrough(Math.max(position(), safe));
-        if (held > position()) {
+        // A mark goes back only where no disk has those slides.
+        boolean lost = safe < lastSafe && held < position();
+        lastSafe = safe;
+        if (held > position() || lost) {
             host.restartAt(held);
             ring.repair();
         }

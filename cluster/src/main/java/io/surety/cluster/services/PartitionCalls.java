@@ -52,7 +52,25 @@ public final class PartitionCalls {
      * @param paced whether a backlog is background work, as a split's is
      */
     public record ExtractRequest(
-            FeedId blocks, HashRange keys, long after, int skipped, int mostBytes, boolean withBase, boolean paced) {}
+            FeedId blocks,
+            HashRange keys,
+            long after,
+            int skipped,
+            int mostBytes,
+            boolean withBase,
+            boolean paced,
+            long through) {
+        public ExtractRequest(
+                FeedId blocks,
+                HashRange keys,
+                long after,
+                int skipped,
+                int mostBytes,
+                boolean withBase,
+                boolean paced) {
+            this(blocks, keys, after, skipped, mostBytes, withBase, paced, Long.MAX_VALUE);
+        }
+    }
 
     /** Asks for the rows of some keys in a vertex's slides past {@code after}. */
     public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after) {}
@@ -84,7 +102,8 @@ public final class PartitionCalls {
                             .putVarint(request.skipped)
                             .putVarint(request.mostBytes)
                             .putBoolean(request.withBase)
-                            .putBoolean(request.paced),
+                            .putBoolean(request.paced)
+                            .putSigned(request.through),
                     in -> new ExtractRequest(
                             FeedId.read(in),
                             HashRange.read(in),
@@ -92,7 +111,8 @@ public final class PartitionCalls {
                             in.getCount(Integer.MAX_VALUE),
                             in.getCount(Extract.MAX_BYTES),
                             in.getBoolean(),
-                            in.getBoolean())),
+                            in.getBoolean(),
+                            in.getSigned())),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     public static final Method<EarlySlideRequest, EarlySlide> EARLY_SLIDE = new Method<>(

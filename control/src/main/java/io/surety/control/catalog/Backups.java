@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.Comparator;
@@ -16,9 +17,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The backups that are being taken of a cluster, and the time that restores have given up before it.
  *
- * @param gaps each stream's oldest first. They are fixed when the cluster is formed, or when a derived stream starts.
+ * @param gaps each stream's oldest first. None changes once it is listed.
+ * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
  */
-public record Backups(List<Pin> pins, List<Gap> gaps) {
+public record Backups(
+        List<Pin> pins,
+        List<Gap> gaps,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, Long> waived) {
+    public Backups {
+        waived = Objects.requireNonNullElseGet(waived, TreeMap::new);
+    }
+
+    public Backups(List<Pin> pins, List<Gap> gaps) {
+        this(pins, gaps, new TreeMap<>());
+    }
+
     public static final Backups NONE = new Backups(List.of(), List.of());
 
     /** A pin that is not renewed for this long has been abandoned. */
@@ -111,8 +124,23 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
             Stream<Gap> needed =
                     before.gaps.stream().filter(gap -> map.stream(gap.streamId).isPresent());
             draft.put(new Backups(
-                    before.pins, Stream.concat(needed, inherited.stream()).toList()));
+                    before.pins, Stream.concat(needed, inherited.stream()).toList(), before.waived));
         }
+    }
+
+    static void waiveThePast(Draft draft) {
+        ClusterMap map = draft.map();
+        SortedMap<Long, Long> due = new TreeMap<>();
+        map.startedStreams().forEach(stream -> due.put(stream.id(), draft.dueThrough(stream)));
+        draft.put(new Backups(map.backups().pins, map.backups().gaps, due));
+    }
+
+    Backups plus(Gap gap) {
+        return new Backups(pins, Stream.concat(gaps.stream(), Stream.of(gap)).toList(), waived);
+    }
+
+    public long waivedThrough(long streamId) {
+        return waived.getOrDefault(streamId, Long.MIN_VALUE);
     }
 
     /** Under a replay, partitions would otherwise never all be captured at one time of the clock. */
@@ -167,6 +195,7 @@ public record Backups(List<Pin> pins, List<Gap> gaps) {
         draft.put(new Backups(
                 Stream.concat(before.pins.stream().filter(gone.negate()), added.stream())
                         .toList(),
-                before.gaps));
+                before.gaps,
+                before.waived));
     }
 }

@@ -3,6 +3,7 @@ package io.surety.control.catalog;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 public final class CarriedMap {
     private CarriedMap() {}
 
-    public static Draft draft(ControlState logged, ControlState newest, long nowMs) {
+    public static Draft draft(ControlState logged, ControlState newest, List<String> lost, long nowMs) {
         ClusterMap map = newest.map();
         boolean missed = map.version() > logged.map().version();
         Draft draft = new Draft(
@@ -31,15 +32,19 @@ public final class CarriedMap {
                         : logged,
                 nowMs);
         draft.skipVersionsThrough(newest.version());
-        if (missed) {
-            for (StreamEntry stream : map.startedStreams()) {
-                // A derived stream goes with its last task.
-                if (draft.map().stream(stream.id()).isPresent()) {
-                    stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
-                    leaveSpentSlides(draft, stream);
-                }
+        draft.setUnreachable(lost);
+        List<TaskEntry> stranded = new ArrayList<>();
+        for (StreamEntry stream : draft.map().startedStreams()) {
+            if (missed) {
+                stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
             }
+            stranded.addAll(leaveSpentSlides(draft, stream, newest));
         }
+        if (!stranded.isEmpty()) {
+            FreshStart.restart(
+                    draft, stranded, "its latest results were lost with the control nodes, and their input is gone");
+        }
+        Rewinds.ofAllReaders(draft);
         return draft;
     }
 
@@ -77,8 +82,14 @@ public final class CarriedMap {
         }
     }
 
-    /** The map no longer says who had a deleted parent's slides, so a result that was made of them now would be wrong. */
-    private static void leaveSpentSlides(Draft draft, StreamEntry stream) {
+    /**
+     * A floor cannot go back: partitions have dropped those blocks and reused their keys, and the map no longer says who had a
+     * deleted parent's. Returns the tasks that would need them.
+     */
+    private static List<TaskEntry> leaveSpentSlides(Draft draft, StreamEntry stream, ControlState newest) {
+        long floor = newest.startedStream(stream.id())
+                .map(started -> started.blocks().floor())
+                .orElse(Long.MIN_VALUE);
         long spent = stream.partitions().stream()
                 .filter(child -> child.parent() != null
                         && stream.partition(child.parent().number()).isEmpty())
@@ -86,17 +97,15 @@ public final class CarriedMap {
                 .max()
                 .orElse(Long.MIN_VALUE);
         List<TaskEntry> tasks = draft.map().tasksOf(stream.id());
-        boolean needed = draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < spent
-                && tasks.stream().anyMatch(task -> madeThrough(draft, stream, task) < spent);
+        boolean needed = draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < floor
+                && tasks.stream().anyMatch(task -> madeThrough(draft, stream, task) < floor);
         for (TaskEntry task : tasks) {
-            if (needed) {
-                CatalogEdits.deleteTask(
-                        draft, task, "its latest results were lost with the control nodes, and their input is gone");
-            } else if (task.plan().keyed() != null) {
+            if (task.plan().keyed() != null) {
                 draft.advanceMark(FeedId.results(task.id()), spent, Long.MIN_VALUE);
             }
         }
-        draft.advanceMark(FeedId.blocks(stream.id(), 0), spent, Long.MIN_VALUE);
+        draft.advanceMark(FeedId.blocks(stream.id(), 0), floor, Long.MIN_VALUE);
+        return needed ? tasks : List.of();
     }
 
     /** The slide after which a task needs blocks. */

@@ -215,7 +215,10 @@ public record ControlState(
             closed =
                     vertex.vertex().readsBlocks() && safe > vertex.startAt(partition) ? Math.max(closed, safe) : closed;
         }
-        return closed > partition.after() ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
+        // A removal has given those up, and their results say so.
+        long givenUp =
+                Math.min(map.backups().waivedThrough(stream.id()), map.backups().givenUpThrough(stream.id()));
+        return closed > Math.max(givenUp, partition.after()) ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
     }
 
     /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */

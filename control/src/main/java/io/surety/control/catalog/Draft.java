@@ -373,6 +373,11 @@ public final class Draft {
                 (old, _) -> old.advance(Math.min(floor, backups.highestFloor(feed.family())), safe));
     }
 
+    /** Has a family's replicas compute the slides past one, where they lack them. */
+    void lowerSafeMark(FeedId feed, long safe) {
+        marks.computeIfPresent(feed.family(), (_, old) -> new Mark(old.floor(), Math.min(old.safe(), safe)));
+    }
+
     public void record(String action, String cause) {
         decisions.add(new ClusterStatus.Decision(clusterTimeMs, action, cause));
         if (decisions.size() > KEPT_DECISIONS) {

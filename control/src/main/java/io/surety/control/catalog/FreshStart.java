@@ -32,6 +32,15 @@ public final class FreshStart {
 
     private FreshStart() {}
 
+    /** Adds some tasks anew, with their readers and webhooks, so that they begin at the first window that is still whole. */
+    static void restart(Draft draft, List<TaskEntry> tasks, String cause) {
+        ClusterMap before = draft.map();
+        Manifest declared = draft.state().manifest();
+        tasks.forEach(task -> CatalogEdits.deleteTask(draft, task, cause));
+        CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
+        TaskStop.carryLasting(before, draft);
+    }
+
     /**
      * Calls off the splits that are being prepared, and adds every task anew, as if at a time.
      *

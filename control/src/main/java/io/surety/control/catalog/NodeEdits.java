@@ -72,6 +72,7 @@ public final class NodeEdits {
         for (String id : ids) {
             if (!draft.map().removed().contains(id)) {
                 draft.removeNode(id);
+                Backups.waiveThePast(draft);
                 draft.record("removed node " + id, "requested");
             }
         }

@@ -33,17 +33,7 @@ public final class Partitioning {
     public static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
         long origin = draft.markOf(FeedId.blocks(streamId, 0)).floor();
-        long rowsAfter = Math.max(origin, draft.dueThrough(stream));
-        for (TaskEntry task : keyedTasksOf(draft, streamId)) {
-            // Rows up to the safe mark are expected to exist already, and would never be made. The mark of a
-            // long slide can stand in the future, just before its next result.
-            long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
-            rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
-        }
-        for (VertexEntry vertex : draft.map().verticesBeside(streamId)) {
-            long safe = draft.markOf(FeedId.vertex(vertex.id(), 0)).safe();
-            rowsAfter = safe > Objects.requireNonNull(vertex.start()) ? Math.max(rowsAfter, safe) : rowsAfter;
-        }
+        long rowsAfter = pastSafeOutputs(draft, streamId, Math.max(origin, draft.dueThrough(stream)));
         List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
         List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
         for (Map.Entry<Integer, Integer> split : plan.pieces().entrySet()) {
@@ -62,6 +52,22 @@ public final class Partitioning {
         draft.put(stream.withLayout(partitions, stream.counts()));
         draft.record(
                 "began to split " + named(plan.pieces().keySet(), stream) + " into " + plan.children(), plan.cause());
+    }
+
+    /** The first slide, from a given one, after which a child may begin its rows. */
+    static long pastSafeOutputs(Draft draft, long streamId, long least) {
+        long rowsAfter = least;
+        for (TaskEntry task : keyedTasksOf(draft, streamId)) {
+            // Rows up to the safe mark are expected to exist already, and would never be made. The mark of a
+            // long slide can stand in the future, just before its next result.
+            long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
+            rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
+        }
+        for (VertexEntry vertex : draft.map().verticesBeside(streamId)) {
+            long safe = draft.markOf(FeedId.vertex(vertex.id(), 0)).safe();
+            rowsAfter = safe > Objects.requireNonNull(vertex.start()) ? Math.max(rowsAfter, safe) : rowsAfter;
+        }
+        return rowsAfter;
     }
 
     /** Hands the slides past a parent's fence to its children. */

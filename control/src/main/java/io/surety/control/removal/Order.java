@@ -14,7 +14,7 @@ import java.util.List;
 public record Order(List<String> nodes, ControlState newest) {
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
     public ControlState.Update applyTo(ControlState logged, long nowMs, long random) {
-        Draft draft = CarriedMap.draft(logged, newest, nowMs);
+        Draft draft = CarriedMap.draft(logged, newest, nodes, nowMs);
         NodeEdits.strikeOff(draft, nodes);
         draft.resume(random, true);
         return draft.state().since(logged.version());

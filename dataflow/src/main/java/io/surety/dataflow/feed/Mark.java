@@ -1,7 +1,7 @@
 package io.surety.dataflow.feed;
 
 /**
- * What the controller has committed about a family of feeds. Both only grow.
+ * What the controller has committed about a family of feeds. Both only grow, unless a removal has lost slides.
  *
  * @param floor nothing needs the slides up to this one
  * @param safe slides up to this one are on more disks than may be lost, and are copied from a peer; later ones can still be computed

@@ -1,0 +1,101 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import io.surety.operators.keyed.KeyedOperators;
+import io.surety.query.graph.Source;
+import io.surety.query.manifest.StreamDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** How a cluster goes on without slides that only removed nodes had, as changes to a {@link Draft}. */
+public final class Mending {
+    private static final String GONE = "some of its work was lost with a node, and the input of that is gone";
+
+    private Mending() {}
+
+    /** Takes a feed that no copy has past a slide, and does nothing if none should. {@code before} has none mended. */
+    public static void mend(Draft draft, ControlState before, FeedId feed, long held, Map<Long, Long> decidedClosed) {
+        ControlState state = draft.state();
+        Mark mark = state.markOfPart(feed);
+        StreamEntry stream = state.map().streamOf(feed).orElse(null);
+        if (mark == null || stream == null || held >= state.map().backups().waivedThrough(stream.id())) {
+            return;
+        }
+        if (feed.kind() == FeedId.Kind.BLOCKS) {
+            mendBlocks(
+                    draft,
+                    stream,
+                    held,
+                    before.knownClosed(
+                            before.map().streamOf(feed).orElseThrow(),
+                            before.map().partitionOf(feed).orElseThrow(),
+                            decidedClosed));
+        } else if (held >= mark.floor() && held < mark.safe()) {
+            if (canRecompute(draft, stream, feed, held)) {
+                draft.lowerSafeMark(feed, held);
+                draft.record("began to compute " + feed + " again after slide " + held, "it was lost with a node");
+            } else {
+                FreshStart.restart(draft, usersOf(state.map(), stream, feed), GONE);
+            }
+        }
+    }
+
+    private static void mendBlocks(Draft draft, StreamEntry stream, long held, long counted) {
+        Graph graph = new Graph(draft.map());
+        StreamDefinition.Derivation derivation = stream.definition().derivation();
+        if (derivation != null && !keeps(draft, graph.map().feedOf(Source.vertex(derivation.vertex())), held)) {
+            FreshStart.restart(draft, graph.readersOf(Source.stream(stream.name())), GONE);
+        } else if (held < counted && counted <= graph.map().backups().waivedThrough(stream.id())) {
+            for (StreamEntry each : graph.map().startedStreams()) {
+                if (each.equals(stream) || graph.streamsBehind(each).contains(stream)) {
+                    // Rows are made again without those readings, while decided globals stand.
+                    SortedMap<Long, Long> standing = new TreeMap<>();
+                    graph.map().tasksOf(each.id()).stream()
+                            .filter(task -> task.plan().keyed() == null)
+                            .forEach(task -> standing.put(
+                                    task.id(),
+                                    draft.markOf(FeedId.results(task.id())).safe()));
+                    draft.put(draft.map().backups().plus(new Backups.Gap(each.id(), held, counted, standing)));
+                }
+            }
+            draft.record("gave up readings of " + stream.name() + " after slide " + held, "they were lost with a node");
+        }
+    }
+
+    private static boolean canRecompute(Draft draft, StreamEntry stream, FeedId feed, long after) {
+        ClusterMap map = draft.map();
+        FeedId blocks = FeedId.blocks(stream.id(), 0);
+        if (feed.kind() == FeedId.Kind.COUNTS) {
+            CountsEntry counts = map.counts(feed.owner()).orElseThrow();
+            long from = Math.max(after, counts.start());
+            return keeps(draft, blocks, from) && counts.layoutAt(from + 1).isPresent();
+        }
+        if (feed.kind() == FeedId.Kind.ROWS) {
+            TaskEntry task = map.task(feed.owner()).orElseThrow();
+            return keeps(draft, blocks, KeyedOperators.readsAfter(task.plan(), after))
+                    && keeps(draft, FeedId.globals(task.id()), after);
+        }
+        return map.vertex(feed.owner()).orElseThrow().vertex().inputs().stream()
+                .allMatch(edge ->
+                        keeps(draft, map.feedOf(edge.from()), edge.history().readsAfter(after)));
+    }
+
+    private static boolean keeps(Draft draft, FeedId input, long after) {
+        return draft.markOf(input).floor()
+                <= Math.max(after, draft.map().streamOf(input).orElseThrow().origin());
+    }
+
+    private static List<TaskEntry> usersOf(ClusterMap map, StreamEntry stream, FeedId feed) {
+        return switch (feed.kind()) {
+            case COUNTS -> map.readersOf(stream.id(), map.counts(feed.owner()).orElseThrow());
+            case VERTEX ->
+                new Graph(map)
+                        .readersOf(
+                                map.vertex(feed.owner()).orElseThrow().vertex().asSource());
+            default -> List.of(map.task(feed.owner()).orElseThrow());
+        };
+    }
+}

@@ -1,0 +1,16 @@
+package io.surety.dataflow.feed;
+
+import io.surety.mesh.Links;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks what other nodes have of a feed. */
+public final class Stocks {
+    private Stocks() {}
+
+    /** The slide up to which a node's copy is whole, from its floor. */
+    public static CompletableFuture<Long> wholeThrough(Links links, String node, FeedId feed) {
+        return links.rpc()
+                .call(node, Skip.STOCK, new Skip.Question(feed, Long.MIN_VALUE))
+                .thenApply(Skip.Stock::forcedThrough);
+    }
+}

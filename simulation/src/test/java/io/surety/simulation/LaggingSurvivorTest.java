@@ -1,0 +1,101 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** One node is stopped for a while, two others are then lost, and the manual's steps are followed. Labels are held against rows. */
+class LaggingSurvivorTest {
+    private static final int WINDOW = 10;
+    private static final String TASKS = """
+            tasks:
+              total: {sql: "SELECT SUM(a) AS a FROM $w GROUP BY window_end", contract: {ceiling: 6s}}
+              sums: {sql: "SELECT home, SUM(a) AS a FROM $w GROUP BY window_end, home", contract: {ceiling: 6s}}
+              joined:
+                sql: SELECT feeder, SUM(a) AS a FROM $w AS r LEFT JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home GROUP BY window_end, feeder
+                contract: {ceiling: 6s}
+              early:
+                sql: SELECT MEDIAN(a) AS a FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND) GROUP BY window_end
+                contract: {quality: {rank_error: 0.4}, ceiling: 1s}
+              copy: {sql: SELECT a FROM early, contract: {ceiling: 6s, fallback: {inherit: true}}}
+            """.replace(
+                    "$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + WINDOW + "' SECOND)");
+
+    private final Grid grid = new Grid(1, 5);
+    private long lostAt;
+    private int restarts;
+
+    /** The first three nodes are the control nodes. */
+    @ParameterizedTest
+    @CsvSource({"2, 0, 1", "0, 3, 4", "2, 3, 4", "3, 1, 2", "4, 0, 1"})
+    void theClusterServesAgainWithTrueLabels(int lagging, int emptied, int removed) {
+        grid.declare("max_rate: 100, partitions: 2");
+        grid.apply(TASKS);
+        // Readings come a second or two late, so that an early median differs from the exact one.
+        grid.silent = _ -> now() % 2 == 0;
+        grid.goLive();
+        grid.run(30);
+        long from = now() - 5;
+        grid.cluster.machine(lagging).kill();
+        grid.run(15);
+        lostAt = now();
+        grid.cluster.machine(emptied).powerLoss();
+        grid.cluster.machine(emptied).disk().wipe();
+        grid.cluster.machine(removed).kill();
+        supervise(removed, 10);
+        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
+        supervise(removed, 45);
+        grid.cluster.awaitServing();
+
+        long until = now() - 8;
+        for (String task : List.of("total", "sums", "joined")) {
+            List<JsonNode> results = grid.results(task, from, until);
+            assertThat(results).hasSize((int) (until - from + 1));
+            assertThat(results.getLast().get("quality").has("gap")).isFalse();
+            results.stream().filter(result -> !result.get("quality").has("gap")).forEach(this::assertSumIsTrue);
+        }
+        assertThat(grid.results("copy", from, until))
+                .map(Grid::rowsOf)
+                .isEqualTo(grid.results("early", from, until).stream()
+                        .map(Grid::rowsOf)
+                        .toList());
+    }
+
+    /** Readings of seconds that were still open at the loss are given up by the removal's reply, and have no label. */
+    private void assertSumIsTrue(JsonNode result) {
+        long end = result.get("window_end").asLong();
+        if (end < lostAt - Grid.LATENESS_SECONDS - 1 || end > lostAt + WINDOW + 1) {
+            assertThat(sumOf(Grid.rowsOf(result).stream()))
+                    .as("%s", result)
+                    .isEqualTo(sumOf(grid.streams.get("readings").stream()
+                            .filter(row -> (Long) row.get("ts") >= (end - WINDOW) * 1000
+                                    && (Long) row.get("ts") < end * 1000)));
+        }
+    }
+
+    private static long sumOf(Stream<Map<String, Object>> rows) {
+        return rows.mapToLong(row -> (Long) row.getOrDefault("a", 0L)).sum();
+    }
+
+    /** Starts whichever node is down at once, since some exit when the control log goes back. */
+    private void supervise(int removed, int seconds) {
+        long endMs = grid.simulation.nowMs() + seconds * 1_000L;
+        Supplier<IntStream> down = () -> IntStream.range(0, 5)
+                .filter(node -> node != removed && !grid.cluster.machine(node).isUp());
+        while (grid.simulation.runUntil(() -> down.get().findAny().isPresent(), endMs - grid.simulation.nowMs())) {
+            assertThat(++restarts).isLessThan(10);
+            down.get().forEach(grid.cluster::restart);
+        }
+    }
+
+    private long now() {
+        return grid.simulation.nowMs() / 1000;
+    }
+}
