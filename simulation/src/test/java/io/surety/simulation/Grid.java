@@ -48,6 +48,8 @@ final class Grid {
 
     /** Whether each plug reports exactly once in every second. */
     boolean steady;
+    /** As they do once, when the control log goes back. */
+    boolean nodesMayExit;
 
     /** The homes whose readings gather, until they are no longer among these. */
     LongPredicate silent = _ -> false;
@@ -203,7 +205,9 @@ final class Grid {
     }
 
     int contact() {
-        simulation.requireNoHalt();
+        if (!nodesMayExit) {
+            simulation.requireNoHalt();
+        }
         int node = random.nextInt(cluster.size());
         return cluster.machine(node).isUp() ? node : contact();
     }

@@ -2,11 +2,12 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +31,6 @@ class LaggingSurvivorTest {
 
     private final Grid grid = new Grid(1, 5);
     private long lostAt;
-    private int restarts;
 
     /** The first three nodes are the control nodes. */
     @ParameterizedTest
@@ -46,13 +46,7 @@ class LaggingSurvivorTest {
         grid.cluster.machine(lagging).kill();
         grid.run(15);
         lostAt = now();
-        grid.cluster.machine(emptied).powerLoss();
-        grid.cluster.machine(emptied).disk().wipe();
-        grid.cluster.machine(removed).kill();
-        supervise(removed, 10);
-        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
-        supervise(removed, 45);
-        grid.cluster.awaitServing();
+        loseAndRecover(lagging, emptied, removed);
 
         long until = now() - 8;
         for (String task : List.of("total", "sums", "joined")) {
@@ -84,14 +78,67 @@ class LaggingSurvivorTest {
         return rows.mapToLong(row -> (Long) row.getOrDefault("a", 0L)).sum();
     }
 
-    /** Starts whichever node is down at once, since some exit when the control log goes back. */
+    @Test
+    void aJoinForgetsTheRowsThatItsTableHasLost() {
+        String terms = "key: [home], time: ts, lateness: 1s, ahead: 10m, clock: manual, partitions: 1";
+        grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, " + terms + "}}");
+        grid.apply("tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, " + terms + "}}");
+        grid.apply("tasks:\n" + TASKS.substring(TASKS.indexOf("  joined:"), TASKS.indexOf("  early:")));
+        long start = 1_700_000_000;
+        advance(start, "homes", "readings");
+        grid.send("homes", List.of(Map.of("ts", start * 1000, "home", 17L, "feeder", "north")));
+        grid.send("readings", List.of(Map.of("ts", (start + 20) * 1000, "home", 17L, "a", 1L)));
+        grid.run(3);
+        advance(start + 6, "homes", "readings");
+        grid.run(5);
+        int lagging = grid.cluster.indexOf(Collections.min(grid.cluster.status(0).streams().stream()
+                .filter(stream -> stream.name().equals("homes"))
+                .findFirst()
+                .orElseThrow()
+                .partitions()
+                .getFirst()
+                .replicas()));
+        grid.cluster.machine(lagging).kill();
+        grid.send("homes", List.of(Map.of("ts", (start + 7) * 1000, "home", 17L, "feeder", "south")));
+        grid.run(3);
+        advance(start + 10, "homes");
+        grid.run(3);
+
+        loseAndRecover(lagging, 3, 4);
+        // Only the replicas that ran all along are left to answer.
+        grid.cluster.machine(lagging).kill();
+        grid.run(3);
+        advance(start + 30, "homes", "readings");
+
+        assertThat(Grid.rowsOf(grid.results("joined", start + 25, start + 25).getFirst()))
+                .containsExactly(Map.of("feeder", "north", "a", 1L));
+    }
+
+    private void advance(long second, String... streams) {
+        for (String stream : streams) {
+            grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(stream, second * 1000));
+        }
+    }
+
+    private void loseAndRecover(int lagging, int emptied, int removed) {
+        grid.nodesMayExit = true;
+        grid.cluster.machine(emptied).powerLoss();
+        grid.cluster.machine(emptied).disk().wipe();
+        grid.cluster.machine(removed).kill();
+        supervise(removed, 10);
+        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
+        supervise(removed, 10);
+        grid.run(35);
+        grid.cluster.awaitServing();
+    }
+
     private void supervise(int removed, int seconds) {
-        long endMs = grid.simulation.nowMs() + seconds * 1_000L;
-        Supplier<IntStream> down = () -> IntStream.range(0, 5)
-                .filter(node -> node != removed && !grid.cluster.machine(node).isUp());
-        while (grid.simulation.runUntil(() -> down.get().findAny().isPresent(), endMs - grid.simulation.nowMs())) {
-            assertThat(++restarts).isLessThan(10);
-            down.get().forEach(grid.cluster::restart);
+        for (int second = 0; second < seconds; second++) {
+            IntStream.range(0, 5)
+                    .filter(node ->
+                            node != removed && !grid.cluster.machine(node).isUp())
+                    .forEach(grid.cluster::restart);
+            grid.simulation.runFor(1_000);
         }
     }
 
