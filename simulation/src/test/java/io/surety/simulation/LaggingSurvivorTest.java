@@ -100,9 +100,9 @@ class LaggingSurvivorTest {
                 .replicas()));
         grid.cluster.machine(lagging).kill();
         grid.send("homes", List.of(Map.of("ts", (start + 7) * 1000, "home", 17L, "feeder", "south")));
-        grid.run(3);
+        grid.run(8);
         advance(start + 10, "homes");
-        grid.run(3);
+        grid.run(15);
 
         loseAndRecover(lagging, 3, 4);
         // Only the replicas that ran all along are left to answer.

@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.ResultQuery;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
@@ -67,8 +68,13 @@ class RemovalAfterAMissedMoveTest extends Restoring {
         assertThat(cluster.status(0).tasks()).hasSize(2);
         assertThat(cluster.status(0).decisions()).anyMatch(made -> made.cause().contains("their input is gone"));
 
+        declare(withPartitions(4));
         send(1_003, 1_005, 1);
-        assertThat(sums(0, "homes", 1_005)).endsWith(20L, 40L, 60L, 80L, 100L);
+        ResultQuery newest = new ResultQuery(
+                START + 1_003, START + 1_005, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false);
+        assertThat(Results.read(cluster, 0, "homes", newest))
+                .map(Restoring::sumOfRows)
+                .containsExactly(60L, 80L, 100L);
     }
 
     private void makeAndSplitWithoutTheFirst(String retain) {

@@ -36,6 +36,7 @@ final class PartitionOperators {
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
     private final Map<Long, VertexPart> vertices = new TreeMap<>();
     private boolean ticking;
+    private int removals;
 
     PartitionOperators(NodeServices services, PartLoop loop, LocalPartition local, ValueIndexes indexes) {
         this.services = services;
@@ -45,6 +46,11 @@ final class PartitionOperators {
     }
 
     void update(ClusterMap map, long streamId, PartitionEntry entry) {
+        if (map.removed().size() != removals) {
+            // A table may have lost rows with that node, and a join must not keep them in its copy.
+            removals = map.removed().size();
+            vertices.values().forEach(vertex -> vertex.part().restart());
+        }
         updateVertices(map, streamId, entry);
         if (!ticking) {
             tick();

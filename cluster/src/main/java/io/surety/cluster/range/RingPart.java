@@ -76,11 +76,10 @@ final class RingPart implements Site<CountsMerge> {
 
     /** Leaves the slides that two peers hold to be copied from them, which costs less, and whose blocks may be gone. */
     void skipTo(long safe) {
-        long held = ring.log().heldThrough(Math.max(position(), safe));
         // A mark goes back only where no disk has those slides.
-        boolean lost = safe < lastSafe && held < position();
+        long held = ring.log().heldThrough(safe < lastSafe ? safe : Math.max(position(), safe));
         lastSafe = safe;
-        if (held > position() || lost) {
+        if (held != position()) {
             host.restartAt(held);
             ring.repair();
         }

@@ -1,10 +1,12 @@
 package io.surety.control.catalog;
 
+import io.surety.api.NodeAddress;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Takes derived streams back along with the control log. They may have logged an approximate result that is now decided
@@ -55,8 +57,12 @@ final class Rewinds {
                 .forEach(old ->
                         partitions.add(old.withSlides(Math.min(old.after(), fence), Math.min(old.through(), fence))));
         for (PartitionEntry parent : stream.ownersOf(fence + 1)) {
-            List<String> left = parent.placement().replicas().stream()
+            List<String> left = Stream.concat(
+                            parent.placement().replicas().stream(),
+                            draft.map().nodes().stream().map(NodeAddress::id))
+                    .distinct()
                     .filter(node -> !draft.unreachable().contains(node))
+                    .limit(draft.map().redundancy().voters())
                     .toList();
             partitions.add(new PartitionEntry(
                     partitions.getLast().number() + 1,

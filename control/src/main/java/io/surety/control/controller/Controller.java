@@ -56,6 +56,7 @@ public final class Controller {
     private final BackgroundPace pace;
     private final Loop loop;
     private final Splitter splitter;
+    private final LostSlides lostSlides;
     private final Edits edits;
     private final Adoptions adoptions;
     private final Recorder recorder;
@@ -89,6 +90,7 @@ public final class Controller {
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
         this.splitter = new Splitter(links, loop);
+        this.lostSlides = new LostSlides(links, loop);
     }
 
     public void start() {
@@ -350,6 +352,7 @@ public final class Controller {
         taken.forgetRestarted(draft.map());
         taken.doubtThoseBehind(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
+        lostSlides.review(draft, taken, replica.machine());
         DiskPressure.review(draft, taken);
         replica.held().forgetOld();
         stops.review(draft, taken.stopped(), replica.machine());

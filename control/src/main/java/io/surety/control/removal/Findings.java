@@ -98,6 +98,10 @@ public record Findings(
         return new Plan(electors, givesUp);
     }
 
+    public List<String> emptied() {
+        return witnesses.keySet().stream().filter(this::isEmpty).toList();
+    }
+
     private void requireStopped() {
         List<String> running = said(Testimony::running);
         List<String> lingering = said(Testimony::lingering);

@@ -5,16 +5,24 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.NodeEdits;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A removal that has passed its checks, and without which the control group cannot go on.
  *
  * @param newest the latest control state that a surviving node knew. The surviving logs may end before it.
+ * @param emptied the nodes on empty directories, which cannot found a group that is made before they join
  */
-public record Order(List<String> nodes, ControlState newest) {
+public record Order(List<String> nodes, ControlState newest, List<String> emptied) {
+    public Order {
+        emptied = Objects.requireNonNullElse(emptied, List.of());
+    }
+
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
     public ControlState.Update applyTo(ControlState logged, long nowMs, long random) {
-        Draft draft = CarriedMap.draft(logged, newest, nodes, nowMs);
+        Draft draft = CarriedMap.draft(
+                logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), nowMs);
         NodeEdits.strikeOff(draft, nodes);
         draft.resume(random, true);
         return draft.state().since(logged.version());

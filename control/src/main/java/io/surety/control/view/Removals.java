@@ -134,7 +134,8 @@ final class Removals {
         ControlCalls.Remove removal = electors.isEmpty()
                 ? new ControlCalls.Remove(nodes, findings.map().removed().size())
                 : ControlCalls.Remove.ordered(nodes);
-        CompletableFuture<List<Boolean>> accepted = tell(electors, Recovery.ACCEPT, new Order(nodes, planned.state));
+        CompletableFuture<List<Boolean>> accepted =
+                tell(electors, Recovery.ACCEPT, new Order(nodes, planned.state, findings.emptied()));
         CompletableFuture<List<Boolean>> banned = Async.then(loop, accepted, _ -> tell(electors, Recovery.BAN, nodes));
         CompletableFuture<Long> committed = Async.recover(
                 loop,

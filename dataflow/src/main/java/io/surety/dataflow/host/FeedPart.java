@@ -37,6 +37,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
     private final OperatorHost<Operator> host;
     private volatile Duty duty;
     private long startedAt;
+    private long lastSafe = Long.MIN_VALUE;
     private boolean caughtUp;
     private boolean restoring;
 
@@ -83,6 +84,7 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         }
         restoring = !newer.lightened() && (copier.copying() || (restoring && !caughtUp));
         watchSoleSource();
+        followSafeMark();
         copier.update(newer.lightened(), newer.stores(), finished() ? List.of() : newer.copiesFrom());
         if (copier.copying()) {
             gate.idle();
@@ -290,6 +292,18 @@ public final class FeedPart implements Site<Operator>, Feed.Owner, OutputCopier.
         } else if (soleSource != null && !node.links().peers().reachable(soleSource)) {
             soleSource = null;
             standsIn = true;
+        }
+    }
+
+    /** A mark goes back only where no disk has those slides. */
+    private void followSafeMark() {
+        Mark mark = node.directory().mark(feed.id());
+        if (mark != null) {
+            if (mark.safe() < lastSafe && resumePoint() < writtenThrough()) {
+                startAt(resumePoint());
+                checkpoints.clear();
+            }
+            lastSafe = mark.safe();
         }
     }
 
