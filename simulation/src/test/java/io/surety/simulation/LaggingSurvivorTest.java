@@ -47,6 +47,8 @@ class LaggingSurvivorTest {
         grid.run(15);
         lostAt = now();
         loseAndRecover(lagging, emptied, removed);
+        grid.run(35);
+        grid.cluster.awaitServing();
 
         long until = now() - 8;
         for (String task : List.of("total", "sums", "joined")) {
@@ -128,7 +130,6 @@ class LaggingSurvivorTest {
         supervise(removed, 10);
         grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
         supervise(removed, 10);
-        grid.run(35);
         grid.cluster.awaitServing();
     }
 

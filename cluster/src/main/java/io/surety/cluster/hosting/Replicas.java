@@ -108,7 +108,8 @@ public final class Replicas {
                         partition.placement().founders(),
                         brandNew,
                         partition.placement().replicas(),
-                        () -> services.control().predates(created));
+                        // Whatever a derived stream has lost is made again, so an empty log does no harm.
+                        () -> stream.derived() || services.control().predates(created));
                 host(
                         stream,
                         blocks,
