@@ -1,0 +1,11 @@
+# B20: a restored reader had rows of a result that was decided again
+
+**Found by** an independent test of backups.
+
+**How it showed.** For one window a task had 20 rows and its copy 15, both exact and complete.
+
+**Cause.** The control group was captured first. A derived partition then logged a withheld result that the snapshot lacked, and the restored cluster decided that result again, whole.
+
+**Fix.** Derived streams are captured before the control group. They may now be behind the marks, so they are no longer held to the slides that their tasks have counted: they derive those again. A check and a retry was the other choice, but a busy cluster would never pass it. Backups that 0.3.0 took keep the fault.
+
+**Test.** `RestoredGraphTest.aReaderHasTheRowsThatItsInputEndsUpWith`.
