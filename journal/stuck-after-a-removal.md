@@ -8,7 +8,7 @@
 
 **Fix.** A removal logs the slides that it waives. `LostSlides` asks all replicas what they have, and `Mending` lowers the safe mark, so that they compute the hole again. If a partition has lost closed seconds, it goes on under a `gap`. Floors of blocks never go back. A task whose input has expired begins afresh, where it used to be deleted.
 
-Having every node exit at such a removal would have been simpler, but the manual promises that only for control nodes. My first try mended no counts: a range looked for its hole from its own position, and not from the mark.
+Having every node exit at such a removal would have been simpler, but the manual promises that only for control nodes. My first try mended no counts: a range looked for its hole from its own position, and not from the mark. The new test then found results that lacked readings and had no `gap`, where the control log had gone back along with a partition. The removal now labels those from the marks of the newest state, even if the copy of that partition was in fact whole.
 
 Still open from J12: results that only the lost control nodes had are decided again, and the map is not forced before it is acted on. Readings of seconds that were still open are named by the reply, but get no `gap`.
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** One node is stopped for a while, two others are then lost, and the manual's steps are followed. Labels are held against rows. */
@@ -36,12 +37,7 @@ class LaggingSurvivorTest {
     @ParameterizedTest
     @CsvSource({"2, 0, 1", "0, 3, 4", "2, 3, 4", "3, 1, 2", "4, 0, 1"})
     void theClusterServesAgainWithTrueLabels(int lagging, int emptied, int removed) {
-        grid.declare("max_rate: 100, partitions: 2");
-        grid.apply(TASKS);
-        // Readings come a second or two late, so that an early median differs from the exact one.
-        grid.silent = _ -> now() % 2 == 0;
-        grid.goLive();
-        grid.run(30);
+        runLive();
         long from = now() - 5;
         grid.cluster.machine(lagging).kill();
         grid.run(15);
@@ -114,6 +110,29 @@ class LaggingSurvivorTest {
 
         assertThat(Grid.rowsOf(grid.results("joined", start + 25, start + 25).getFirst()))
                 .containsExactly(Map.of("feeder", "north", "a", 1L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the control nodes store what was decided", withExceptions = AssertionError.class)
+    void aResultThatOnlyTheLostControlNodesHadKeepsItsLabel() {
+        runLive();
+        grid.cluster.machine(2).kill();
+        grid.run(15);
+        long end = now() - 8;
+        JsonNode published = grid.results("early", end, end).getFirst();
+
+        loseAndRecover(2, 0, 1);
+
+        assertThat(grid.results("early", end, end).getFirst().get("quality")).isEqualTo(published.get("quality"));
+    }
+
+    private void runLive() {
+        grid.declare("max_rate: 100, partitions: 2");
+        grid.apply(TASKS);
+        // Readings come a second or two late, so that an early median differs from the exact one.
+        grid.silent = _ -> now() % 2 == 0;
+        grid.goLive();
+        grid.run(30);
     }
 
     private void advance(long second, String... streams) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Restores from data directories that were copied at different moments, while their nodes ran. */
@@ -91,15 +92,20 @@ class SalvageTest {
     }
 
     @Test
+    @ExpectedToFail(value = "each partition is taken whole from one copy", withExceptions = AssertionError.class)
+    void aDamagedBlockIsTakenFromAnotherCopy() {
+        SimulatedDisk.Copy whole = damageABlock();
+        copy(0);
+        add(whole);
+
+        restore();
+
+        assertThat(operator.notices).noneMatch(notice -> notice.startsWith("It lacks those from "));
+    }
+
+    @Test
     void aDamagedBlockLeavesAGap() {
-        fleet.start(", partitions: 1");
-        SimulatedDisk disk = fleet.cluster.machine(0).disk();
-        awaitSnapshot(disk);
-        String path = disk.paths().stream()
-                .filter(name -> name.contains("blocks-1-0/log/"))
-                .toList()
-                .get(3);
-        disk.flipByte(path, 100);
+        var _ = damageABlock();
         copy(0);
         long copied = fleet.now();
         restore();
@@ -202,6 +208,21 @@ class SalvageTest {
         assertThatThrownBy(() -> operator.salvage(copies)).hasMessageContaining("leave out --from-directories");
         fleet.moveTo(operator.restore(3));
         goOnAndCheck();
+    }
+
+    /** Returns the first node's disk as it was before. */
+    private SimulatedDisk.Copy damageABlock() {
+        fleet.start(", partitions: 1");
+        SimulatedDisk disk = fleet.cluster.machine(0).disk();
+        awaitSnapshot(disk);
+        SimulatedDisk.Copy whole = disk.copy();
+        disk.flipByte(
+                disk.paths().stream()
+                        .filter(name -> name.contains("blocks-1-0/log/"))
+                        .toList()
+                        .get(3),
+                100);
+        return whole;
     }
 
     /** Until then, the log would make every block again. */

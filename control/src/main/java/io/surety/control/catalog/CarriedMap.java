@@ -5,6 +5,7 @@ import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,6 +39,7 @@ public final class CarriedMap {
             if (missed) {
                 stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
             }
+            labelMissedSlides(draft, stream, newest);
             stranded.addAll(leaveSpentSlides(draft, stream, newest));
         }
         if (!stranded.isEmpty()) {
@@ -69,6 +71,23 @@ public final class CarriedMap {
         marks.putAll(logged.marks());
         marks.keySet().retainAll(newest.marks().keySet());
         return marks;
+    }
+
+    /** The marks that would show a partition to have lost closed slides are going back too, so it is taken to have. */
+    private static void labelMissedSlides(Draft draft, StreamEntry stream, ControlState newest) {
+        ControlState carried = draft.state();
+        stream.partitions().stream()
+                .filter(partition -> 2
+                                * partition.placement().replicas().stream()
+                                        .filter(draft.unreachable()::contains)
+                                        .count()
+                        > partition.placement().replicas().size())
+                .filter(partition -> carried.knownClosed(stream, partition, Map.of())
+                        < newest.knownClosed(stream, partition, Map.of()))
+                .mapToLong(partition -> Math.max(
+                        Math.max(stream.origin(), partition.after()), carried.knownClosed(stream, partition, Map.of())))
+                .min()
+                .ifPresent(from -> Mending.labelAsLost(draft, stream, from, newest.settledThrough(stream.id()), from));
     }
 
     /** Such counts cannot be computed again, but they were safe. */

@@ -49,19 +49,26 @@ public final class Mending {
         if (derivation != null && !keeps(draft, graph.map().feedOf(Source.vertex(derivation.vertex())), held)) {
             FreshStart.restart(draft, graph.readersOf(Source.stream(stream.name())), GONE);
         } else if (held < counted && counted <= graph.map().backups().waivedThrough(stream.id())) {
-            for (StreamEntry each : graph.map().startedStreams()) {
-                if (each.equals(stream) || graph.streamsBehind(each).contains(stream)) {
-                    // Rows are made again without those readings, while decided globals stand.
-                    SortedMap<Long, Long> standing = new TreeMap<>();
-                    graph.map().tasksOf(each.id()).stream()
-                            .filter(task -> task.plan().keyed() == null)
-                            .forEach(task -> standing.put(
-                                    task.id(),
-                                    draft.markOf(FeedId.results(task.id())).safe()));
-                    draft.put(draft.map().backups().plus(new Backups.Gap(each.id(), held, counted, standing)));
-                }
-            }
+            labelAsLost(draft, stream, held, counted, counted);
+
             draft.record("gave up readings of " + stream.name() + " after slide " + held, "they were lost with a node");
+        }
+    }
+
+    /** Gives a stream a gap, and all that are derived from it. */
+    static void labelAsLost(Draft draft, StreamEntry stream, long from, long to, long openAfter) {
+        Graph graph = new Graph(draft.map());
+        for (StreamEntry each : graph.map().startedStreams()) {
+            if (each.equals(stream) || graph.streamsBehind(each).contains(stream)) {
+                // Rows are made again without those readings, while decided globals stand.
+                SortedMap<Long, Long> standing = new TreeMap<>();
+                graph.map().tasksOf(each.id()).stream()
+                        .filter(task -> task.plan().keyed() == null)
+                        .forEach(task -> standing.put(
+                                task.id(),
+                                draft.markOf(FeedId.results(task.id())).safe()));
+                draft.put(draft.map().backups().plus(new Backups.Gap(each.id(), from, to, standing, openAfter)));
+            }
         }
     }
 

@@ -28,7 +28,7 @@ public interface EarlyBlocks {
     @Nullable
     Silence newestSilence();
 
-    /** @param counted the withheld homes that have last known rows */
+    /** Takes the homes that are withheld, and those of them that have last known rows. */
     KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted);
 
     /** Those saved so far in the slides (after, through], open or not. */
