@@ -8,5 +8,6 @@
 | The resend of a partly saved message got a plain success. | The session stored only "settled". | It stores the reason. | `everyResendOfAPartlyRefusedMessageIsToldWhy` |
 | A `future` message at QoS 0 vanished in a change of leader. | The doubt was left to a resend, which never comes. | It is kept, with the verdict and the doubt. | `aRefusalAtQos0IsKeptThoughAnAttemptFailed` |
 | A word of a hidden payload reached the read token and the log. | The parser quotes it. | Counts and other tokens get a fixed text. Nor is an `Origin` or `Host` quoted. | `countsDoNotQuoteAPayloadThatGaveNoRows` |
+| An independent check of a record of requests found 100 of 300 refused rows named. | A cap of 100 runs. | All are named. | `everyRefusedRowOfTheLargestMessageIsNamed` |
 
-**Cost.** A device that holds a huge message is disconnected every 10 to 20 s until it drops it. Its other messages are served meanwhile.
+**Cost.** A rejection can be larger than its message. A device that holds a huge message is disconnected every 10 to 20 s until it drops it. Its other messages are served meanwhile.

@@ -342,4 +342,11 @@ class KeptMessagesTest {
         assertThat(call("DELETE", "?through=0.003").statusCode()).isEqualTo(200);
         assertThat(kept()).map(line -> line.get("received_at").asDouble()).containsExactly(0.004, 0.005);
     }
+
+    @Test
+    void everyRefusedRowOfTheLargestMessageIsNamed() throws Exception {
+        client.publish(1, CSV, "ts,home,load\n" + "-1,1,1\n1,1,1\n".repeat(5_000));
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        assertThat(kept().getFirst().get("rejections").size()).isEqualTo(5_000);
+    }
 }

@@ -1,7 +1,7 @@
 package io.surety.server.mqtt;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,14 +24,13 @@ final class KeyOrder {
 
     /** Completes once the earlier rows of these keys have their verdicts. It fails if any was given up. */
     CompletableFuture<?> turnToSave(List<Integer> keys, CompletableFuture<?> over) {
-        Set<CompletableFuture<?>> earlier = new HashSet<>();
-        for (int key : keys) {
+        List<CompletableFuture<?>> earlier = new ArrayList<>();
+        for (int key : Set.copyOf(keys)) {
             CompletableFuture<?> last = lastByKey.put(key, over);
             if (last != null) {
                 earlier.add(last);
             }
         }
-        earlier.remove(over);
         var _ = over.thenRun(() -> keys.forEach(key -> lastByKey.remove(key, over)));
         return CompletableFuture.allOf(earlier.toArray(CompletableFuture<?>[]::new));
     }

@@ -15,10 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param document for the rejection topic, and to be kept with the message
  */
 record Refusal(String stream, MqttReasonCodes.PubAck code, String reason, ObjectNode document) {
-    private static final int MAX_REJECTIONS = 100;
-
     static Refusal of(String stream, Verdicts verdicts) {
-        Summary summary = Summary.of(verdicts, MAX_REJECTIONS);
+        Summary summary = Summary.of(verdicts, Delivery.MAX_ROWS);
         Summary.Rejection first = summary.rejections().getFirst();
         MqttReasonCodes.PubAck code = switch (verdicts.of(first.first() - 1)) {
             case INVALID -> MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID;
