@@ -3,12 +3,12 @@ package io.surety.kafka;
 import io.surety.protocol.StreamSchema;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /**
@@ -19,7 +19,8 @@ final class Defaults {
     private final SinkRecord record;
     private final Stages stages;
     private @Nullable JsonPointer unsent;
-    private @Nullable JsonNode original;
+    private boolean parsed;
+    private @Nullable OwnJson own;
     private boolean lacksNothing;
     private final Set<String> inDoubt = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -28,26 +29,39 @@ final class Defaults {
         this.stages = stages;
     }
 
-    /** Whether its own JSON has a null in the key where the schema has a default. */
-    static boolean mayFillKeyOf(SinkRecord record) {
-        JsonNode key = parse(Originals.keyOf(record));
-        return needsDefault(key.path("schema"), key.path("payload"));
+    /** Whether a default may stand for a null in its key. */
+    static boolean mayFillKeyOf(SinkRecord record, Stages stages) {
+        byte[] bytes = Originals.keyOf(record);
+        OwnJson own = OwnJson.of(bytes);
+        return own != null
+                ? own.needsDefault()
+                : bytes != null && !stages.keepKeyNulls() && mayBeFilled(record.keySchema(), record.key());
+    }
+
+    private static boolean mayBeFilled(@Nullable Schema schema, @Nullable Object value) {
+        return value instanceof Struct struct
+                ? struct.schema().fields().stream()
+                        .anyMatch(field -> mayBeFilled(field.schema(), struct.getWithoutDefault(field.name())))
+                : schema != null && schema.isOptional() && value != null && value.equals(schema.defaultValue());
     }
 
     /** For a field whose value equals its default. */
-    boolean wasSent(JsonPointer field) {
-        if (stages.keepNulls()) {
+    boolean wasSent(JsonPointer field, boolean optional) {
+        byte[] bytes = Originals.valueOf(record);
+        if (stages.keepNulls() || bytes == null) {
             return true;
         }
-        if (original == null) {
-            JsonNode whole = parse(Originals.valueOf(record));
-            boolean hasSchema = whole.has("schema") && whole.has("payload");
-            original = hasSchema ? whole.path("payload") : whole;
+        if (!parsed) {
+            parsed = true;
+            own = OwnJson.of(bytes);
             // A transform may have moved or renamed the field, which matters only if some default was put in.
-            lacksNothing = !whole.isContainer() || (hasSchema && !needsDefault(whole.path("schema"), original));
+            lacksNothing = own != null && own.isEnvelope() && !own.needsDefault();
         }
-        JsonNode there = stages.mayHaveMoved(field) ? MissingNode.getInstance() : original.at(field);
-        boolean sent = lacksNothing || isPresent(there);
+        JsonNode there = own == null || stages.mayHaveMoved(field)
+                ? MissingNode.getInstance()
+                : own.payload().at(field);
+        // Binary data shows nothing, but it has no null where its schema allows none.
+        boolean sent = lacksNothing || OwnJson.isPresent(there) || (own == null && !optional);
         if (!sent) {
             unsent = field;
             if (there.isMissingNode()) {
@@ -67,38 +81,10 @@ final class Defaults {
     String remark() {
         return unsent == null
                 ? ""
-                : "; the record has no value at " + unsent + ", and a schema's default does not count. If a"
-                        + " transform moved it there, set " + Stages.NULLS_SETTING
-                        + "=false for the converter and each transform."
+                : "; the record shows no value at " + unsent + ", and a schema's default does not count. If the record"
+                        + " is binary, or a transform moved it there, set " + Stages.NULLS_SETTING
+                        + "=false for the converter and each transform, or " + Stages.AVRO_NULLS_SETTING
+                        + "=true for Avro's."
                         + " Flatten has no such setting, and needs a schema with no defaults";
-    }
-
-    private static JsonNode parse(byte @Nullable [] bytes) {
-        try {
-            return bytes == null
-                    ? MissingNode.getInstance()
-                    : JsonMapper.shared().readTree(bytes);
-        } catch (JacksonException _) {
-            // Only its converter can read it.
-            return MissingNode.getInstance();
-        }
-    }
-
-    /** The schema is in JsonConverter's form. */
-    private static boolean needsDefault(JsonNode schema, JsonNode value) {
-        if (!isPresent(value)) {
-            return schema.hasNonNull("default");
-        }
-        JsonNode each = schema.has("items") ? schema.path("items") : schema.path("values");
-        return each.isObject()
-                ? value.valueStream().anyMatch(item -> needsDefault(each, item))
-                : schema.path("fields")
-                        .valueStream()
-                        .anyMatch(field -> needsDefault(
-                                field, value.path(field.path("field").asString())));
-    }
-
-    private static boolean isPresent(JsonNode value) {
-        return !value.isNull() && !value.isMissingNode();
     }
 }

@@ -78,8 +78,7 @@ final class Delivery {
             ends.put(partitionOf(record), record.originalKafkaOffset() + 1);
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
-            } else if (record.value() != null || schema.ofTable()) {
-                // A tombstone means nothing to a stream.
+            } else {
                 read(index, form, messages);
             }
         }
@@ -236,9 +235,14 @@ final class Delivery {
         try {
             Defaults defaults = new Defaults(records.get(index), form.stages());
             Object value = records.get(index).value();
-            RecordText text = value == null
-                    ? Tombstone.rowOf(records.get(index), readings.schema())
-                    : RecordText.of(value, form.format(), defaults);
+            RecordText text = Conversion.textOf(records.get(index), form, readings.schema(), defaults);
+            if (text == null) {
+                if (!readings.schema().ofTable()) {
+                    // A tombstone means nothing to a stream.
+                    return;
+                }
+                text = Tombstone.rowOf(records.get(index), readings.schema(), form.stages());
+            }
             bytes += text.bytes().length;
             if (defaults.inDoubt(readings.schema())) {
                 refuse(index, "invalid: a value may or may not be null" + defaults.remark());

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextReader;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.LinkedHashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -27,7 +30,7 @@ record RecordText(TextReader.Format format, byte[] bytes) {
      */
     record Form(TextReader.Format format, Stages stages) {}
 
-    static RecordText of(Object value, TextReader.Format format, Defaults defaults) {
+    static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format, Defaults defaults) {
         try {
             return switch (value) {
                 case byte[] bytes -> new RecordText(format, bytes);
@@ -35,14 +38,19 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                 default ->
                     new RecordText(
                             TextReader.Format.NDJSON,
-                            JsonMapper.shared().writeValueAsBytes(plain(value, JsonPointer::empty, defaults)));
+                            JsonMapper.shared().writeValueAsBytes(plain(value, schema, JsonPointer::empty, defaults)));
             };
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the value has no JSON form: " + e.getOriginalMessage());
         }
     }
 
-    private static @Nullable Object plain(@Nullable Object value, Supplier<JsonPointer> place, Defaults defaults) {
+    private static @Nullable Schema schemaOfItems(@Nullable Schema container) {
+        return container == null ? null : container.valueSchema();
+    }
+
+    private static @Nullable Object plain(
+            @Nullable Object value, @Nullable Schema schema, Supplier<JsonPointer> place, Defaults defaults) {
         return switch (value) {
             case Struct struct -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -52,8 +60,8 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                     // A schema's default would pass for a value that was measured.
                     boolean filledIn = given != null
                             && given.equals(field.schema().defaultValue())
-                            && !defaults.wasSent(inner.get());
-                    fields.put(field.name(), filledIn ? null : plain(given, inner, defaults));
+                            && !defaults.wasSent(inner.get(), field.schema().isOptional());
+                    fields.put(field.name(), filledIn ? null : plain(given, field.schema(), inner, defaults));
                 }
                 yield fields;
             }
@@ -61,17 +69,26 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
                 map.forEach((key, each) -> entries.put(
                         String.valueOf(key),
-                        plain(each, () -> place.get().appendProperty(String.valueOf(key)), defaults)));
+                        plain(
+                                each,
+                                schemaOfItems(schema),
+                                () -> place.get().appendProperty(String.valueOf(key)),
+                                defaults)));
                 yield entries;
             }
             case List<?> list -> {
                 List<@Nullable Object> items = new ArrayList<>();
                 for (Object each : list) {
                     int index = items.size();
-                    items.add(plain(each, () -> place.get().appendIndex(index), defaults));
+                    items.add(
+                            plain(each, schemaOfItems(schema), () -> place.get().appendIndex(index), defaults));
                 }
                 yield items;
             }
+            // Connect holds a day as its midnight in UTC, but it begins in the stream's zone.
+            case Date day
+            when schema != null && org.apache.kafka.connect.data.Date.LOGICAL_NAME.equals(schema.name()) ->
+                LocalDate.ofInstant(day.toInstant(), ZoneOffset.UTC).toString();
             // As a number, it would be read in the stream's time_unit.
             case Date time -> time.toInstant().toString();
             case null, default -> value;

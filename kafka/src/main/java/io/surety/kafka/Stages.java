@@ -1,9 +1,10 @@
 package io.surety.kafka;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonPointer;
 
@@ -11,36 +12,83 @@ import tools.jackson.core.JsonPointer;
  * What a connector's settings show that its converter and transforms do to a value.
  *
  * @param keepNulls whether none puts a schema's default for a null
- * @param extract whether one puts a part of the value in place of the whole
+ * @param keepKeyNulls the same for a key
+ * @param transforms whether there is any transform
+ * @param foreign whether one is not Connect's own, and so may do anything
+ * @param extracted the names, as a record may have them, on the way to a part that is put in place of the whole value
  * @param newNames those that fields are renamed to
  */
-record Stages(boolean keepNulls, boolean extract, Set<String> newNames) {
+record Stages(
+        boolean keepNulls,
+        boolean keepKeyNulls,
+        boolean transforms,
+        boolean foreign,
+        Set<String> extracted,
+        Set<String> newNames) {
     static final String NULLS_SETTING = "replace.null.with.default";
-    static final Stages TRUSTED = new Stages(true, false, Set.of());
+    static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
+    static final Stages TRUSTED = new Stages(true, true, false, false, Set.of(), Set.of());
 
     static Stages of(Map<String, String> settings) {
         List<String> transforms =
                 items(settings, "transforms").map(name -> "transforms." + name).toList();
-        List<String> types = transforms.stream()
-                .flatMap(stage -> items(settings, stage + ".type"))
-                .toList();
-        // Connect ignores a connector's settings for a converter that it does not name. Flatten has no such setting.
-        boolean keepNulls = settings.containsKey("value.converter")
-                && types.stream().noneMatch(type -> type.contains("Flatten$Value"))
-                && Stream.concat(Stream.of("value.converter"), transforms.stream())
-                        .allMatch(stage -> "false".equalsIgnoreCase(settings.get(stage + "." + NULLS_SETTING)));
+        Set<String> extracted = new HashSet<>();
+        Set<String> newNames = new HashSet<>();
+        for (String stage : transforms.reversed()) {
+            if (typeOf(settings, stage).contains("ExtractField$Value")) {
+                String field = settings.getOrDefault(stage + ".field", "").strip();
+                extracted.add(field);
+                extracted.addAll(List.of(field.split("\\.?`\\.?", -1)));
+                addParts(extracted, ".");
+            } else if (typeOf(settings, stage).contains("Flatten$Value")) {
+                addParts(extracted, settings.getOrDefault(stage + ".delimiter", "."));
+            }
+            items(settings, stage + ".renames")
+                    .map(rename -> rename.split(":", 2))
+                    .forEach(names -> {
+                        newNames.add(names[names.length - 1]);
+                        if (extracted.contains(names[names.length - 1])) {
+                            extracted.add(names[0]);
+                        }
+                    });
+        }
         return new Stages(
-                keepNulls,
-                types.stream().anyMatch(type -> type.contains("ExtractField$Value")),
-                transforms.stream()
-                        .flatMap(stage -> items(settings, stage + ".renames"))
-                        .map(rename -> rename.substring(rename.indexOf(':') + 1))
-                        .collect(Collectors.toSet()));
+                keepNulls(settings, "value.converter", transforms, "Flatten$Value"),
+                keepNulls(settings, "key.converter", transforms, "Flatten$Key"),
+                !transforms.isEmpty(),
+                transforms.stream().anyMatch(stage -> !typeOf(settings, stage).startsWith("org.apache.kafka.")),
+                extracted,
+                newNames);
     }
 
     /** Whether what the record itself has at this place may be another field. */
     boolean mayHaveMoved(JsonPointer field) {
-        return extract || newNames.contains(field.getMatchingProperty());
+        return foreign || !extracted.isEmpty() || newNames.contains(field.getMatchingProperty());
+    }
+
+    /** For a record that was left with no value. ExtractField also gives null for a field that is not there. */
+    boolean meantNull(OwnJson own) {
+        return own.hasNullVia(extracted)
+                || (foreign && extracted.isEmpty() && own.payload().isContainer());
+    }
+
+    /** Connect ignores a connector's settings for a converter that it does not name. Flatten has no such setting. */
+    private static boolean keepNulls(
+            Map<String, String> settings, String converter, List<String> transforms, String flatten) {
+        return settings.containsKey(converter)
+                && transforms.stream()
+                        .noneMatch(stage -> typeOf(settings, stage).contains(flatten))
+                && Stream.concat(Stream.of(converter), transforms.stream())
+                        .allMatch(stage -> "false".equalsIgnoreCase(settings.get(stage + "." + NULLS_SETTING))
+                                || "true".equalsIgnoreCase(settings.get(stage + "." + AVRO_NULLS_SETTING)));
+    }
+
+    private static void addParts(Set<String> names, String delimiter) {
+        List.copyOf(names).forEach(name -> names.addAll(List.of(name.split(Pattern.quote(delimiter), -1))));
+    }
+
+    private static String typeOf(Map<String, String> settings, String stage) {
+        return settings.getOrDefault(stage + ".type", "").strip();
     }
 
     private static Stream<String> items(Map<String, String> settings, String name) {

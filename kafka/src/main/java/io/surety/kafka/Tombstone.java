@@ -5,72 +5,89 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.server.text.Decoding;
 import io.surety.server.text.TextReader;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import org.apache.kafka.connect.sink.SinkRecord;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /** Turns a record with no value into the row that deletes its key from a table, as of the record's timestamp. */
 final class Tombstone {
 
     private Tombstone() {}
 
-    static RecordText rowOf(SinkRecord record, StreamSchema table) {
+    static RecordText rowOf(SinkRecord record, StreamSchema table, Stages stages) {
         if (record.key() == null || record.timestamp() == null) {
             throw refusal("a tombstone needs a key and a timestamp");
-        } else if (Defaults.mayFillKeyOf(record)) {
+        } else if (Defaults.mayFillKeyOf(record, stages)) {
             throw refusal("a tombstone's key lacks a value, and its schema's default could name another row");
         }
         List<String> names =
                 table.keyColumns().stream().map(column -> nameOf(table, column)).toList();
-        ObjectNode row = JsonMapper.shared().createObjectNode();
-        JsonNode key = keyOf(record);
-        if (!key.isContainer() && names.size() == 1) {
-            row.set(names.getFirst(), key);
+        String key = keyOf(record, table, stages);
+        Map<String, String> row = new LinkedHashMap<>();
+        if (key.startsWith("{")) {
+            row.putAll(JsonText.fieldsOf(key));
+            // Any other field could be taken for a value, and the row would then delete nothing.
+            row.keySet().removeIf(field -> names.stream().noneMatch(field.strip()::equalsIgnoreCase));
+        } else if (names.size() == 1) {
+            row.put(names.getFirst(), key);
         }
-        // Any other field could be taken for a value, and the row would then delete nothing.
-        key.forEachEntry((field, value) -> {
-            if (names.stream().anyMatch(field::equalsIgnoreCase)) {
-                row.set(field, value);
-            }
-        });
         if (row.size() != names.size()) {
             throw refusal("a tombstone's key must have the fields " + String.join(", ", names));
         }
 
         row.put(
                 nameOf(table, table.timeColumn()),
-                Instant.ofEpochMilli(record.timestamp()).toString());
+                quoted(Instant.ofEpochMilli(record.timestamp()).toString()));
         if (table.sequenceColumn() >= 0) {
-            row.put(nameOf(table, table.sequenceColumn()), Long.MAX_VALUE);
+            row.put(nameOf(table, table.sequenceColumn()), Long.toString(Long.MAX_VALUE));
         }
-        return new RecordText(TextReader.Format.NDJSON, JsonMapper.shared().writeValueAsBytes(row));
+        StringJoiner json = new StringJoiner(",", "{", "}");
+        row.forEach((field, value) -> json.add(quoted(field) + ":" + value));
+        return new RecordText(TextReader.Format.NDJSON, json.toString().getBytes(UTF_8));
     }
 
-    /** Text is the key itself, unless it begins as a JSON object or string does. */
-    private static JsonNode keyOf(SinkRecord record) {
-        RecordText key = RecordText.of(record.key(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
+    /**
+     * As JSON whose numbers are spelt as they were sent, since a text column keeps the spelling. Text is the key itself,
+     * unless it begins as a JSON object or string does.
+     */
+    private static String keyOf(SinkRecord record, StreamSchema table, Stages stages) {
+        RecordText key = RecordText.of(
+                record.key(), record.keySchema(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
+        key = Conversion.checked(key, record.key(), record.keySchema(), Originals.keyOf(record), stages, table);
         String text = new String(key.bytes(), UTF_8);
-        try {
-            return text.startsWith("{") || text.startsWith("\"")
-                    ? JsonMapper.shared().readTree(text)
-                    : plain(text);
-        } catch (JacksonException e) {
-            throw refusal("a tombstone's key is not JSON: " + e.getOriginalMessage());
+        if (record.key() instanceof byte[]
+                ? !Arrays.equals(text.getBytes(UTF_8), key.bytes())
+                : Decoding.mayHaveLostBytes(text)) {
+            throw notText();
         }
+        text = text.startsWith("\uFEFF") ? text.substring(1) : text;
+        String json = text.strip();
+        if (json.startsWith("{") || json.startsWith("\"")) {
+            OwnJson parsed = OwnJson.of(json.getBytes(UTF_8));
+            if (parsed == null || parsed.hasMore()) {
+                throw refusal("a tombstone's key is not JSON, though it begins as JSON does");
+            }
+            return json;
+        } else if (text.chars().anyMatch(Character::isISOControl)) {
+            throw notText();
+        }
+        return quoted(text);
     }
 
     /** A binary key, such as Avro's, would otherwise pass for a text that no row has. */
-    private static JsonNode plain(String text) {
-        if (text.chars().anyMatch(Character::isISOControl)) {
-            throw refusal("a tombstone's key is not text: set the key.converter that reads it");
-        }
-        return StringNode.valueOf(text);
+    private static SuretyException notText() {
+        return refusal("a tombstone's key is not text: set the key.converter that reads it");
+    }
+
+    private static String quoted(String text) {
+        return JsonMapper.shared().writeValueAsString(text);
     }
 
     private static String nameOf(StreamSchema table, int column) {

@@ -1,0 +1,139 @@
+package io.surety.kafka;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * A key or value as Kafka has it, if that is JSON. It shows what JsonConverter and transforms lose without a word.
+ *
+ * @param schema in JsonConverter's form; missing unless the JSON is that converter's envelope
+ * @param hasMore whether anything follows the first JSON value, which is all that the converter reads
+ */
+record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
+    private static final JsonMapper EXACT = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    /** A value that does not fit the type that the converter gives it, and what that makes of it. */
+    record Misfit(String field, JsonNode sent, @Nullable Object made) {}
+
+    /** Null if only its converter can read it. */
+    static @Nullable OwnJson of(byte @Nullable [] bytes) {
+        // Binary numbers, and what a schema registry frames, begin with a zero. They could pass for UTF-32.
+        if (bytes == null || (bytes.length > 0 && bytes[0] == 0)) {
+            return null;
+        }
+        try (JsonParser parser = EXACT.createParser(bytes)) {
+            JsonNode first = parser.nextToken() == null ? MissingNode.getInstance() : EXACT.readTree(parser);
+            boolean hasMore = hasMore(parser);
+            if (first.has("schema") && first.has("payload")) {
+                return new OwnJson(first.path("schema"), first.path("payload"), hasMore);
+            }
+            // Binary data may begin with a digit by chance.
+            return first.isNumber() && hasMore ? null : new OwnJson(MissingNode.getInstance(), first, hasMore);
+        } catch (JacksonException _) {
+            return null;
+        }
+    }
+
+    private static boolean hasMore(JsonParser parser) {
+        try {
+            return parser.nextToken() != null;
+        } catch (JacksonException _) {
+            return true;
+        }
+    }
+
+    boolean isEnvelope() {
+        return !schema.isMissingNode();
+    }
+
+    /** Whether it is null, or has a null that is reached through fields of these names alone. */
+    boolean hasNullVia(Set<String> names) {
+        return hasNullVia(payload, names);
+    }
+
+    private static boolean hasNullVia(JsonNode value, Set<String> names) {
+        return value.isNull()
+                || names.stream().anyMatch(name -> value.has(name) && hasNullVia(value.path(name), names));
+    }
+
+    /** Whether it lacks a value for which its schema has a default. */
+    boolean needsDefault() {
+        return leaves().stream().anyMatch(leaf -> !isPresent(leaf.value) && leaf.schema.hasNonNull("default"));
+    }
+
+    List<Misfit> misfits() {
+        List<Misfit> misfits = new ArrayList<>();
+        for (Leaf leaf : leaves()) {
+            if (isPresent(leaf.value) && !leaf.survives()) {
+                misfits.add(new Misfit(leaf.field, leaf.value, leaf.converted()));
+            }
+        }
+        return misfits;
+    }
+
+    static boolean isPresent(JsonNode value) {
+        return !value.isNull() && !value.isMissingNode();
+    }
+
+    private List<Leaf> leaves() {
+        List<Leaf> leaves = new ArrayList<>();
+        collect("", schema, payload, leaves);
+        return leaves;
+    }
+
+    private static void collect(String field, JsonNode schema, JsonNode value, List<Leaf> leaves) {
+        JsonNode each = schema.has("items") ? schema.path("items") : schema.path("values");
+        if (value.isContainer() && schema.has("fields")) {
+            for (JsonNode inner : schema.path("fields")) {
+                String name = inner.path("field").asString("");
+                collect(name, inner, value.path(name), leaves);
+            }
+        } else if (!value.isContainer() || (schema.has("type") && each.isMissingNode())) {
+            leaves.add(new Leaf(field, schema, value));
+        } else if (value.isArray()) {
+            value.forEach(item -> collect(field, each, item, leaves));
+        } else {
+            value.forEachEntry((name, item) -> collect(name, each, item, leaves));
+        }
+    }
+
+    private record Leaf(String field, JsonNode schema, JsonNode value) {
+        /** The converter casts, and takes a value of another kind for 0, false or null. */
+        @Nullable
+        Object converted() {
+            Number number = value.isNumber() ? value.numberValue() : 0;
+            return switch (schema.path("type").asString(value.isIntegralNumber() ? "int64" : "")) {
+                case "int8" -> number.byteValue();
+                case "int16" -> number.shortValue();
+                case "int32" -> number.intValue();
+                case "int64" -> number.longValue();
+                case "float", "double" -> number;
+                case "boolean" -> value.isBoolean() ? value : false;
+                case "string" -> value.isString() ? value : null;
+                case "" -> value.isNumber() ? (Object) number.doubleValue() : value;
+                default -> value;
+            };
+        }
+
+        boolean survives() {
+            Object made = converted();
+            return made instanceof Number number
+                    ? value.isNumber()
+                            && Double.isFinite(number.doubleValue())
+                            && new BigDecimal(number.toString()).compareTo(value.decimalValue()) == 0
+                    : value.equals(made);
+        }
+    }
+}

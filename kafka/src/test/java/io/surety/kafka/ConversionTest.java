@@ -1,0 +1,189 @@
+package io.surety.kafka;
+
+import static io.surety.kafka.Sink.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.transforms.ExtractField;
+import org.junit.jupiter.api.Test;
+
+/** Records that have been through Connect's own JsonConverter and ExtractField. */
+class ConversionTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column("ts", ColumnType.TIMESTAMP),
+            new Column("dev", ColumnType.VARCHAR),
+            new Column("load", ColumnType.BIGINT));
+    private static final StreamSchema STREAM =
+            new StreamSchema(COLUMNS, 0, List.of(1), -1, 1_000_000_000, "America/New_York", 5000, 10_000, 600_000);
+    static final StreamSchema TABLE = new StreamSchema(
+            COLUMNS, 0, List.of(1), -1, 1_000_000_000, null, 5000, 10_000, 600_000, StreamSchema.Kind.TABLE);
+    private static final Map<String, String> UNWRAP = Map.of(
+            "transforms", "u", "transforms.u.type", ExtractField.Value.class.getName(), "transforms.u.field", "data");
+    private static final String ROW = "{'ts':1,'dev':'a','load':5}";
+
+    private static SchemaAndValue convert(String json) {
+        try (JsonConverter converter = new JsonConverter()) {
+            converter.configure(Map.of("schemas.enable", json != null && json.startsWith("{'schema'")), false);
+            return converter.toConnectData("in", bytes(json));
+        }
+    }
+
+    private static SinkRecord parsed(String key, String value) {
+        return Sink.record(bytes(key), bytes(value), convert(key), convert(value), 2000);
+    }
+
+    private static SinkRecord raw(byte[] key, byte[] value) {
+        return Sink.record(key, value, new SchemaAndValue(null, key), new SchemaAndValue(null, value), 2000);
+    }
+
+    private static SinkRecord unwrapped(String value) {
+        try (ExtractField<SinkRecord> transform = new ExtractField.Value<>()) {
+            transform.configure(Map.of("field", "data"));
+            Converted whole = (Converted) parsed("'a'", value);
+            return new Converted(whole.context(), transform.apply(whole));
+        }
+    }
+
+    private static String withSchema(String time, String load, String row) {
+        return "{'schema':{'type':'struct','fields':[{'field':'ts','type':" + time
+                + "},{'field':'dev','type':'string','optional':true}," + "{'field':'load','type':'" + load
+                + "'}]},'payload':" + row + "}";
+    }
+
+    @Test
+    void everyLineOfARecordCountsOrTheRecordIsRefused() {
+        Sink plain = new Sink(STREAM, Map.of()).put(parsed(null, ROW + "\n" + ROW.replace("'a'", "'b'") + "\n"));
+        assertThat(plain.saved).containsExactly("a@1000=5", "b@1000=5");
+        Sink transformed = new Sink(STREAM, UNWRAP).put(unwrapped(("{'data':" + ROW + "}\n").repeat(2)));
+        assertThat(transformed.letters).singleElement().asString().contains("first JSON value");
+    }
+
+    @Test
+    void aRecordThatLacksTheExtractedFieldIsNoTombstone() {
+        for (StreamSchema schema : List.of(STREAM, TABLE)) {
+            Sink sink = new Sink(schema, UNWRAP).put(unwrapped("{'before':null,'Data':" + ROW + "}"), unwrapped(""));
+            assertThat(sink.saved).isEmpty();
+            assertThat(sink.letters).hasSize(2).allMatch(why -> why.contains("no tombstone"));
+        }
+    }
+
+    @Test
+    void anExtractedNullDeletesItsKey() {
+        Sink sink = new Sink(TABLE, UNWRAP).put(unwrapped("{'before':" + ROW + ",'data':null}"), unwrapped(null));
+        assertThat(sink.saved).containsExactly("a@2000=deleted", "a@2000=deleted");
+    }
+
+    @Test
+    void aWrappedNumberIsRefusedUnlessTheStreamIgnoresIt() {
+        Sink sink = new Sink(STREAM, UNWRAP)
+                .put(
+                        unwrapped("{'data':{'ts':1,'dev':'b','load':18446744073709551615}}"),
+                        unwrapped("{'sim':89490200001234567890,'data':" + ROW + "}"));
+        assertThat(sink.saved).containsExactly("a@1000=5");
+        assertThat(sink.letters).singleElement().asString().contains("load as -1");
+    }
+
+    @Test
+    void aDayBeginsInTheStreamsZone() {
+        String value = withSchema("'int32','name':'org.apache.kafka.connect.data.Date'", "int64", ROW);
+        assertThat(new Sink(STREAM, Map.of()).put(parsed(null, value)).saved)
+                .containsExactly("a@" + 29 * 3_600_000 + "=5");
+    }
+
+    @Test
+    void aTombstonesKeyIsReadAsAValueIs() {
+        for (String key : List.of("{'dev':1.10}", " {'dev':'1.10'}\n", "\uFEFF{'dev':'1.10'}", "1.10")) {
+            Sink sink = new Sink(TABLE, Map.of()).put(raw(bytes(key), null), parsed(key, null));
+            assertThat(sink.saved).as(key).containsExactly("1.10@2000=deleted", "1.10@2000=deleted");
+        }
+        assertThat(new Sink(TABLE, Map.of()).put(raw(new byte[] {'a', (byte) 0xE9}, null)).letters)
+                .hasSize(1);
+    }
+
+    @Test
+    void aDefaultInBinaryDataIsRefusedWhereItMayStandForANull() {
+        byte[] binary = {0, 0, 0, 0, 1, 2};
+        Map<String, String> keepNulls = Map.of(
+                "key.converter",
+                "Avro",
+                "key.converter.ignore.default.for.nullables",
+                "true",
+                "value.converter",
+                "Avro",
+                "value.converter.ignore.default.for.nullables",
+                "true");
+        for (SchemaBuilder dev :
+                List.of(SchemaBuilder.string(), SchemaBuilder.string().optional())) {
+            Schema schema = SchemaBuilder.struct()
+                    .field("ts", Schema.INT64_SCHEMA)
+                    .field("dev", dev.defaultValue("a").build())
+                    .field("load", Schema.INT64_SCHEMA)
+                    .build();
+            SchemaAndValue row = new SchemaAndValue(
+                    schema, new Struct(schema).put("ts", 1L).put("dev", "a").put("load", 5L));
+            SinkRecord[] records = {
+                Sink.record(binary, binary, row, row, 1000), Sink.record(binary, null, row, SchemaAndValue.NULL, 2000)
+            };
+            assertThat(new Sink(TABLE, Map.of()).put(records).letters).hasSize(dev.isOptional() ? 2 : 0);
+            assertThat(new Sink(TABLE, keepNulls).put(records).saved).containsExactly("a@1000=5", "a@2000=deleted");
+        }
+    }
+
+    @Test
+    void aConvertedRecordSavesWhatItsOwnBytesWouldOrIsRefused() {
+        Random random = new Random(1);
+        List<String> values = List.of(
+                "5",
+                "0",
+                "-7",
+                "300",
+                "70000",
+                "4294967297",
+                "18446744073709551615",
+                "'12'",
+                "2.5",
+                "true",
+                "9007199254740993.0");
+        for (int round = 0; round < 1000; round++) {
+            List<String> rows = IntStream.range(0, 1 + random.nextInt(4) / 3)
+                    .mapToObj(row -> "{'ts':%d,'dev':%s,'load':%s}"
+                            .formatted(
+                                    row,
+                                    random.nextBoolean() ? "'a'" : values.get(random.nextInt(values.size())),
+                                    values.get(random.nextInt(values.size()))))
+                    .toList();
+            Sink truth = new Sink(STREAM, Map.of()).put(raw(null, bytes(String.join("\n", rows))));
+            String type = "int" + (8 << random.nextInt(4));
+            assertThat(new Sink(STREAM, Map.of()).put(parsed(null, String.join("\n", rows))).saved)
+                    .isEqualTo(truth.saved);
+            for (Sink sink : List.of(
+                    new Sink(STREAM, UNWRAP)
+                            .put(unwrapped(rows.stream()
+                                    .map(row -> "{'data':" + row + "}")
+                                    .collect(Collectors.joining("\n")))),
+                    new Sink(STREAM, Map.of())
+                            .put(parsed(
+                                    null,
+                                    rows.stream()
+                                            .map(row -> withSchema("'int64'", type, row))
+                                            .collect(Collectors.joining("\n")))))) {
+                assertThat(sink.saved)
+                        .as("%s as %s", rows, type)
+                        .isEqualTo(sink.letters.isEmpty() ? truth.saved : List.of());
+            }
+        }
+    }
+}
