@@ -23,7 +23,7 @@ import io.surety.server.watch.MeteredGateway;
 import io.surety.server.watch.RefusalLog;
 import io.surety.server.watch.StatusLog;
 import io.surety.server.webhook.Receivers;
-import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
@@ -80,7 +80,7 @@ public final class Server implements AutoCloseable {
 
     /** What a node needs of the compiler that this server has. */
     public static Replanner replanner() {
-        return ManifestCompiler::replan;
+        return new PlanReview();
     }
 
     /**

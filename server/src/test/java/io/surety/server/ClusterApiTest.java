@@ -154,4 +154,24 @@ class ClusterApiTest {
             return tickets.size() % 2 == 1 ? failedFuture(new SuretyException(code, "not now")) : completedFuture(null);
         });
     }
+
+    /** These names have one {@code String.hashCode}. */
+    @Test
+    void aTicketTellsApartCallsThatHashAlike() throws IOException, InterruptedException {
+        refuseEveryOtherChange(ErrorCode.UNAVAILABLE);
+
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (String stream : List.of("feeder_an", "feeder_c0")) {
+                URI uri = URI.create(cluster.urls().getFirst() + "/v1/streams/" + stream);
+                http.send(
+                        HttpRequest.newBuilder(uri)
+                                .header("Surety-Ticket", "1.a")
+                                .DELETE()
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding());
+            }
+        }
+
+        assertThat(tickets).hasSize(2).doesNotHaveDuplicates();
+    }
 }

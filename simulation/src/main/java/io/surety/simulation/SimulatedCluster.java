@@ -10,7 +10,7 @@ import io.surety.cluster.Node;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
-import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -195,6 +195,6 @@ public final class SimulatedCluster {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
         return Node.start(
                 machine(node).boot(),
-                new NodeSettings(addresses.get(node), seeds, ManifestCompiler::replan, fileSizes, fanOut, fanIn));
+                new NodeSettings(addresses.get(node), seeds, new PlanReview(), fileSizes, fanOut, fanIn));
     }
 }

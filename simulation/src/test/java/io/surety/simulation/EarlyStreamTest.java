@@ -10,6 +10,7 @@ import io.surety.cluster.Node;
 import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class EarlyStreamTest {
                 new NodeSettings(
                         address,
                         List.of("n1:7402"),
-                        ManifestCompiler::replan,
+                        new PlanReview(),
                         FileSizes.DEFAULT,
                         NodeSettings.FAN_OUT,
                         NodeSettings.FAN_IN));

@@ -7,7 +7,7 @@ import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
 import io.surety.cluster.Node;
 import io.surety.platform.sim.Simulation;
-import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,8 +70,7 @@ class FoundingTest {
             NodeAddress address = new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402");
             addresses.add(address);
             nodes.add(Node.start(
-                    simulation.machine(address.peer()).boot(),
-                    new NodeSettings(address, List.of(), ManifestCompiler::replan)));
+                    simulation.machine(address.peer()).boot(), new NodeSettings(address, List.of(), new PlanReview())));
         }
         simulation.runFor(100);
     }

@@ -12,6 +12,7 @@ import io.surety.platform.sim.SimulatedMachine;
 import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -222,7 +223,7 @@ class NewAddressesTest {
                 new NodeSettings(
                         address,
                         seeds,
-                        ManifestCompiler::replan,
+                        new PlanReview(),
                         FileSizes.DEFAULT,
                         NodeSettings.FAN_OUT,
                         NodeSettings.FAN_IN));

@@ -15,6 +15,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import io.surety.sql.PlanReview;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Profile;
 import io.surety.workload.Trace;
@@ -76,7 +77,7 @@ public final class ScaleBenchmark {
                             cpu.watch(
                                     address.id(),
                                     simulation.machine(address.peer()).boot())),
-                    new NodeSettings(address, List.of(), ManifestCompiler::replan)));
+                    new NodeSettings(address, List.of(), new PlanReview())));
         }
     }
 

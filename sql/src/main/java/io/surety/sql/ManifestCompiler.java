@@ -186,6 +186,11 @@ public final class ManifestCompiler {
         return PlannedQuery.of(BoundQuery.of(sql, new Names()));
     }
 
+    static TaskDefinition innerTaskOf(PlannedQuery query) {
+        return new TaskDefinition(
+                Upstream.nameOf("part", query), "", INNER, 1_000, query.stream(), query.plan(), query.upstream());
+    }
+
     /** Measures each plan as it is made, so that too many large ones are never held or sent. */
     private PlannedQuery requireRoom(PlannedQuery plan) {
         long bytes = CatalogSize.bytesOf(plan, CatalogSize.MAX_PLAN_BYTES);
@@ -268,9 +273,10 @@ public final class ManifestCompiler {
 
         @Override
         public TaskDefinition innerTask(BoundQuery part) {
-            PlannedQuery query = requireRoom(PlannedQuery.of(part));
-            return new TaskDefinition(
-                    Upstream.nameOf("part", query), "", INNER, 1_000, query.stream(), query.plan(), query.upstream());
+            return innerTaskOf(requireRoom(PlannedQuery.of(part)));
         }
+
+        @Override
+        public void noteUnlikeKey() {}
     }
 }

@@ -9,7 +9,11 @@ import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.Verdict;
+import io.surety.query.Json;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +25,7 @@ import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -66,6 +71,35 @@ class ChangingStreamsTest {
             api.apply(TASK.formatted("SUM(load)"), false);
             assertThat(rowsAt(1_000)).containsExactly("[17,499500]");
             appendAColumn(URI.create(cluster.urls().getFirst()).getPort());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "gives_up is made from the present manifest", withExceptions = AssertionError.class)
+    void aRepeatedDeleteGetsTheSameReply(@TempDir Path dir) throws Exception {
+        try (Site site = RealCluster.start(dir);
+                HttpClient http = HttpClient.newHttpClient()) {
+            String url = site.localCluster().orElseThrow().urls().getFirst();
+            site.api().withPatience(Duration.ofMinutes(2)).apply(STREAM + TASK.formatted("COUNT(*)"), false);
+            HttpRequest take = HttpRequest.newBuilder(URI.create(url + "/v1/tickets"))
+                    .POST(HttpRequest.BodyPublishers.noBody())
+                    .build();
+            String ticket = Json.MAPPER
+                    .readTree(http.send(take, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .path("ticket")
+                    .asString("");
+            HttpRequest delete = HttpRequest.newBuilder(URI.create(url + "/v1/tasks/t"))
+                    .header("Surety-Ticket", ticket)
+                    .DELETE()
+                    .build();
+
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(http.send(delete, HttpResponse.BodyHandlers.ofString())
+                                .body())
+                        .as("attempt %d", attempt)
+                        .contains("gives_up");
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.TaskStop;
@@ -11,6 +12,8 @@ import io.surety.mesh.Async;
 import io.surety.mesh.Defects;
 import io.surety.platform.Platform;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.graph.Source;
+import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.Replanner;
 import io.surety.query.plan.ListUpgrade;
 import io.surety.query.plan.Measure;
@@ -24,12 +27,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks and upgrades the plans that an earlier release stored, from the first slide that it had not decided. Until that
  * commits, no root decides, and no partition or reader runs such a plan, so all of them change at the same slide.
  */
 final class StoredPlans {
+    /** That of the plans of 0.2.0 and 0.3.0, whose means, ties and lists need no upgrade. */
+    private static final int SECOND_VERSION = 2;
+
     private final Platform platform;
     private final ControlReplica control;
     private final Replanner replanner;
@@ -69,11 +76,19 @@ final class StoredPlans {
         stopped = true;
     }
 
-    private Map<Long, Replanner.Replanned> replan(ClusterMap map) {
-        Map<Long, Replanner.Replanned> fresh = new TreeMap<>();
+    /** @param inPlace null unless the plan is of the first two releases */
+    private record Review(
+            Replanner.@Nullable Replanned inPlace, @Nullable String fault) {}
+
+    private Map<Long, Review> replan(ClusterMap map) {
+        Map<Long, Review> fresh = new TreeMap<>();
         for (TaskEntry task : map.tasks()) {
             if (task.plan().needsUpgrade()) {
-                fresh.put(task.id(), replan(map, task));
+                fresh.put(
+                        task.id(),
+                        task.plan().version() < SECOND_VERSION
+                                ? new Review(replan(map, task), null)
+                                : new Review(null, faultOf(map, task)));
             }
         }
         return fresh;
@@ -90,14 +105,34 @@ final class StoredPlans {
         }
     }
 
-    private void upgrade(Draft draft, Map<Long, Replanner.Replanned> fresh) {
+    private @Nullable String faultOf(ClusterMap map, TaskEntry task) {
+        Set<Source> sources = new Graph(map).upstreamOf(Source.task(task.name()));
+        Manifest readable = new Manifest(
+                map.streams().stream()
+                        .filter(stream -> sources.contains(Source.stream(stream.name())))
+                        .map(StreamEntry::definition)
+                        .toList(),
+                map.tasks().stream().map(TaskEntry::definition).toList());
+        try {
+            return replanner.faultOf(task.definition(), readable);
+        } catch (RuntimeException defect) {
+            var _ = Defects.contain(platform, "the planning of " + task.name(), defect);
+            return null;
+        }
+    }
+
+    private void upgrade(Draft draft, Map<Long, Review> fresh) {
         Set<Long> streams = new TreeSet<>();
-        fresh.forEach((id, plan) -> draft.map()
+        fresh.forEach((id, review) -> draft.map()
                 .task(id)
                 .filter(task -> task.plan().needsUpgrade())
                 .ifPresent(task -> {
-                    upgrade(draft, task, plan);
-                    streams.add(task.streamId());
+                    if (review.inPlace() == null) {
+                        carryOver(draft, task, review.fault());
+                    } else {
+                        upgrade(draft, task, review.inPlace());
+                        streams.add(task.streamId());
+                    }
                 }));
         streams.forEach(id -> joinLists(draft, draft.map().stream(id).orElseThrow()));
     }
@@ -126,8 +161,7 @@ final class StoredPlans {
 
     private void upgrade(Draft draft, TaskEntry task, Replanner.Replanned fresh) {
         StreamSchema schema = draft.map().stream(task.streamId()).orElseThrow().schema();
-        Long decided =
-                task.first() == null ? null : Long.valueOf(control.machine().decidedThrough(FeedId.globals(task.id())));
+        Long decided = decidedThrough(task);
         QueryPlan plan = task.plan();
         if (fresh.lacksColumn() || PlanFit.isForAnotherStream(plan, fresh.plan(), schema)) {
             TaskStop stop = TaskStop.forGood("it was planned for an earlier stream named "
@@ -145,5 +179,25 @@ final class StoredPlans {
             }
         }
         draft.put(task.withPlan(plan.inThisVersion().failingAtOnceThrough(plan.keyed() == null ? null : decided)));
+    }
+
+    /** A wrong plan cannot be mended, since its feeds lack what the right one reads. Its decided results stay readable. */
+    private void carryOver(Draft draft, TaskEntry task, @Nullable String fault) {
+        QueryPlan plan = task.plan().inThisVersion();
+        if (fault != null) {
+            String cause = "Surety 0.3.0 planned task " + task.name() + " wrongly: " + fault
+                    + "; apply it under a new name, or delete it and apply it again";
+            plan = plan.withFault(cause);
+            draft.record("task " + task.name() + " fails from now on", cause);
+        } else if (plan.keyed() != null
+                && plan.keyed().windows().stream().anyMatch(window -> window.indexesByText() || window.keepsRows())) {
+            // Its rows may have come from another task's index, or lack the failure of a division by COUNT(*).
+            plan = plan.restatingAfter(decidedThrough(task));
+        }
+        draft.put(task.withPlan(plan));
+    }
+
+    private @Nullable Long decidedThrough(TaskEntry task) {
+        return task.first() == null ? null : Long.valueOf(control.machine().decidedThrough(FeedId.globals(task.id())));
     }
 }

@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The windows that one task's global aggregates come from. */
+/** The windows that one task's global aggregates come from. Under a plan with a fault, they fail every result. */
 record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     /** In place of 0, where a missing reading cannot move the answer, but could make the query fail. */
     private static final double LEAST_ERROR = 1e-9;
@@ -40,7 +40,8 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     }
 
     boolean emptyAt(long slide) {
-        return series.values().stream().allMatch(window -> window.at(slide).isEmpty());
+        return plan.fault() == null
+                && series.values().stream().allMatch(window -> window.at(slide).isEmpty());
     }
 
     /** The next slide at which some window may differ, or Long.MAX_VALUE. */
@@ -52,11 +53,17 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     }
 
     Globals exactAt(long slide) {
+        if (plan.fault() != null) {
+            return new Globals(Globals.ofEmptyWindows(plan).values(), 0, 0, plan.fault());
+        }
         return WindowSummary.globalsOf(plan, window -> of(window).at(slide));
     }
 
     /** The globals as far as they can be seen now; empty if nothing is proven about one of them. */
     CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide) {
+        if (plan.fault() != null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
         // Rows are made from whole slides, so the partitions count the readings of a result that has some.
         List<GlobalWindow> windows = plan.keyed() == null
                 ? List.copyOf(series.keySet())

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Folds each batch's readings into a row of partial aggregates for each group, so that a busy group sends few rows. */
@@ -20,7 +21,7 @@ final class Combine extends SlideBySlide {
 
     private static final int NONE = -1;
 
-    /** A batch of values up to this size has a sum that fits. */
+    /** Values up to this size have a sum that fits, if they are no more than {@link ReadingBatch#MAX_ROWS}. */
     private static final long LARGEST_SUMMED = Long.MAX_VALUE / ReadingBatch.MAX_ROWS;
 
     private final OperatorSpec.Combine spec;
@@ -44,6 +45,9 @@ final class Combine extends SlideBySlide {
                 spec.arguments().stream().map(evaluator::evaluate).toList();
         IntArrayList firsts = new IntArrayList();
         int[] groups = groupsOf(readings, arguments, firsts);
+        if (readings.size() > ReadingBatch.MAX_ROWS) {
+            splitWhereSumsOverflow(arguments, groups, firsts);
+        }
 
         ReadingBatch rows = new ReadingBatch(spec.output(), firsts.size());
         rows.resize(firsts.size());
@@ -93,6 +97,38 @@ final class Combine extends SlideBySlide {
         return groups;
     }
 
+    /** A group goes on in a new row from each reading that one of its sums has no room for. */
+    private void splitWhereSumsOverflow(List<Vector> arguments, int[] groups, IntArrayList firsts) {
+        Vector[] summed = spec.partials().stream()
+                .filter(partial -> partial.fold() == Partial.Fold.SUM)
+                .map(partial -> arguments.get(partial.argument()))
+                .toArray(Vector[]::new);
+        long[][] sums = new long[summed.length][firsts.size()];
+        int[] newest = IntStream.range(0, firsts.size()).toArray();
+        for (int row = 0; row < groups.length; row++) {
+            int group = groups[row];
+            boolean fits = true;
+            for (int sum = 0; sum < summed.length; sum++) {
+                long term = termOf(summed[sum], row);
+                fits &= term < 0
+                        ? sums[sum][group] >= Long.MIN_VALUE - term
+                        : sums[sum][group] <= Long.MAX_VALUE - term;
+            }
+            if (!fits) {
+                newest[group] = firsts.size();
+                firsts.add(row);
+            }
+            for (int sum = 0; sum < summed.length; sum++) {
+                sums[sum][group] = (fits ? sums[sum][group] : 0) + termOf(summed[sum], row);
+            }
+            groups[row] = newest[group];
+        }
+    }
+
+    private static long termOf(Vector values, int row) {
+        return values.hasValue(row) ? values.numbers()[row] : 0;
+    }
+
     /** A reading that fails, or might make a sum overflow, gets a row to itself. Its task then judges it as any other. */
     private static void markUnfoldable(Partial.Fold fold, Vector values, boolean[] alone) {
         long[] numbers = values.numbers();
@@ -112,6 +148,7 @@ final class Combine extends SlideBySlide {
             if (values.hasValue(row) || fold == Partial.Fold.DIVISOR) {
                 into[group] = switch (fold) {
                     case COUNT -> into[group] + 1;
+                    // Only the row of the readings that WHERE leaves out can wrap, and no task reads its sums.
                     case SUM -> into[group] + numbers[row];
                     case MIN -> begun[group] ? Math.min(into[group], numbers[row]) : numbers[row];
                     case MAX -> begun[group] ? Math.max(into[group], numbers[row]) : numbers[row];

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedOperators {
     private static final long BASE_SECONDS = 300;
+
+    /** Ends a checkpoint. The first format has no number. */
+    private static final int CHECKPOINT_FORMAT = 2;
+
     private static final long SLICE_READINGS = 400_000;
     private static final long WORK_PER_RESULT = 300;
     private static final long WORK_PER_BASE_ROW = 200;
@@ -198,9 +202,11 @@ public final class KeyedOperators {
         windows.forEach(WindowRows::close);
     }
 
-    /** The changes at the newest base slide. They are known before its item, which has every row. */
+    /** The changes at the newest base slide. They are known before its item, which has every row, and which alone restates them. */
     public Span changesAtBase() {
-        return changesAtBase;
+        return changesAtBase.through() == restatedAt(plan)
+                ? new Span(Long.MIN_VALUE, Long.MIN_VALUE, List.of())
+                : changesAtBase;
     }
 
     /** About how much heap they take. The texts of keys are the key table's. */
@@ -237,7 +243,7 @@ public final class KeyedOperators {
             }
             out.putBytes(saved.toBytes());
         }
-        return out.toBytes();
+        return out.putVarint(CHECKPOINT_FORMAT).toBytes();
     }
 
     public static long slideOf(byte[] checkpoint) {
@@ -248,10 +254,14 @@ public final class KeyedOperators {
     public void restore(byte[] checkpoint) {
         ByteReader in = new ByteReader(checkpoint);
         long slide = in.getSigned();
-        for (WindowRows each : windows) {
-            byte[] saved = in.getBytes();
-            if (saved.length > 0 && target != null && slide <= target.windowEnd) {
-                each.window().restore(new ByteReader(saved), target.windowEnd);
+        List<byte[]> states = windows.stream().map(_ -> in.getBytes()).toList();
+        boolean ofFirstFormat = in.remaining() == 0;
+        for (int index = 0; index < windows.size(); index++) {
+            byte[] saved = states.get(index);
+            boolean suspect = ofFirstFormat
+                    && Objects.requireNonNull(plan.keyed()).windows().get(index).indexesByText();
+            if (saved.length > 0 && !suspect && target != null && slide <= target.windowEnd) {
+                windows.get(index).window().restore(new ByteReader(saved), target.windowEnd);
             }
         }
     }
@@ -265,8 +275,13 @@ public final class KeyedOperators {
     /** The slide from which a reader replays changes to have the rows at {@code windowEnd}. It needs none before it. */
     public static long baseOf(QueryPlan plan, long firstResult, long windowEnd) {
         long period = Math.ceilDiv(BASE_SECONDS, plan.slideSeconds()) * plan.slideSeconds();
-        return Math.max(
+        long base = Math.max(
                 resultFrom(plan, firstResult), windowEnd - Math.floorMod(windowEnd - plan.offsetSeconds(), period));
+        return restatedAt(plan) <= windowEnd ? Math.max(base, restatedAt(plan)) : base;
+    }
+
+    private static long restatedAt(QueryPlan plan) {
+        return plan.restatedAfter() == null ? Long.MIN_VALUE : plan.resultAfter(plan.restatedAfter());
     }
 
     /**
@@ -350,7 +365,7 @@ public final class KeyedOperators {
             // A large base waits for the next call, so that readers have these first.
             slice.spend(WORK_PER_BASE_ROW * rows.rowCount());
         }
-        if (!rows.needsBase()) {
+        if (!rows.needsBase() && slide != restatedAt(plan)) {
             return true;
         }
         byte[] whole = slice.isOver() ? null : rows.base(slice);

@@ -68,7 +68,7 @@ public final class ProjectionCheck {
         };
     }
 
-    /** Whether a value is always a whole number of at least 1, as a group's COUNT(*) is. */
+    /** Whether a value is always a whole number of at least 1, as the COUNT(*) of a group with readings is. */
     private static boolean isPositive(Expression value, BitSet positive) {
         return switch (value) {
             case Input input -> positive.get(input.index());
@@ -82,7 +82,9 @@ public final class ProjectionCheck {
 
     private static BitSet positiveColumns(WindowAggregation window) {
         int first = window.keyPositions().size() + window.valueGroups().size();
-        return columnsWhere(first, window.aggregates(), WindowAggregate.COUNT_ALL::equals);
+        return window.keepsRows()
+                ? new BitSet()
+                : columnsWhere(first, window.aggregates(), WindowAggregate.COUNT_ALL::equals);
     }
 
     private static BitSet positiveColumns(Stage stage, BitSet before) {

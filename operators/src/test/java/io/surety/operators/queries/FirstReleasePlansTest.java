@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs tasks as the first release stored them. The readings are in the windows that end at 101 and 102. */
 class FirstReleasePlansTest {
@@ -77,6 +78,14 @@ class FirstReleasePlansTest {
     void onlyTheSumOfTwoScalesHasToFitOnceAddedAgain() {
         assertFailsUntilAddedAgain(
                 "two-scales", new Reading(100_000, "a", 1, 1, -100, Long.MAX_VALUE / 100 + 1), "92233720368547758.00");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the stored plan negates each reading", withExceptions = SuretyException.class)
+    void aStoredDescendingPercentileTakesTheLowestNumber() {
+        List<Reading> lowest = List.of(new Reading(100_000, "a", 1, 1, 0, Long.MIN_VALUE));
+
+        assertThat(rows(stored("descending").plan(), lowest, 102)).contains("-9223372036854775808]]");
     }
 
     private static void assertFailsUntilAddedAgain(String name, Reading reading, String value) {

@@ -14,4 +14,12 @@ public interface Replanner {
     record Replanned(@Nullable QueryPlan plan, boolean lacksColumn) {}
 
     Replanned replan(String sql, StreamDefinition stream);
+
+    /**
+     * What the release that planned a task got wrong, or null if nothing.
+     *
+     * @param readable the streams and tables that it is made from, and all tasks
+     */
+    @Nullable
+    String faultOf(TaskDefinition stored, Manifest readable);
 }

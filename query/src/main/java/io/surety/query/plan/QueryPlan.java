@@ -5,8 +5,10 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Column;
 import io.surety.query.Json;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param columns the result's columns
  * @param failsAtOnceThrough the last slide whose rows an earlier release may have made. There, any value that fails at a
  *     partition fails its feed, used or not. Rows are published as changes, so every replica must make those slides alike.
+ * @param restatedAfter a slide up to which an earlier release may have published wrong rows. The next result is published
+ *     whole, and not as changes to those.
+ * @param fault why all its further results fail, if an earlier release planned it wrongly
  */
 public record QueryPlan(
         @JsonSetter(nulls = Nulls.AS_EMPTY) int version,
@@ -30,8 +35,10 @@ public record QueryPlan(
         @Nullable KeyedPlan keyed,
         Gather gather,
         List<Column> columns,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long failsAtOnceThrough) {
-    public static final int VERSION = 2;
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long failsAtOnceThrough,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restatedAfter,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fault) {
+    public static final int VERSION = 3;
 
     public QueryPlan(
             int version,
@@ -41,7 +48,7 @@ public record QueryPlan(
             @Nullable KeyedPlan keyed,
             Gather gather,
             List<Column> columns) {
-        this(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, null);
+        this(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, null, null, null);
     }
 
     /** A plan whose windows end at multiples of the slide. */
@@ -65,7 +72,16 @@ public record QueryPlan(
 
     QueryPlan with(List<GlobalAggregate> newGlobals, @Nullable KeyedPlan newKeyed, Gather newGather) {
         return new QueryPlan(
-                VERSION, slideSeconds, offsetSeconds, newGlobals, newKeyed, newGather, columns, failsAtOnceThrough);
+                VERSION,
+                slideSeconds,
+                offsetSeconds,
+                newGlobals,
+                newKeyed,
+                newGather,
+                columns,
+                failsAtOnceThrough,
+                restatedAfter,
+                fault);
     }
 
     /** For a stream whose columns, and positions in the key, have other numbers. */
@@ -79,8 +95,48 @@ public record QueryPlan(
                 .of(this);
     }
 
+    /** Every part of each of its expressions. */
+    public List<Expression> terms() {
+        List<Expression> terms = new ArrayList<>();
+        UnaryOperator<Expression> note = term -> {
+            terms.add(term);
+            return term;
+        };
+        var _ = new PlanRewrite(note, note).of(this);
+        return terms;
+    }
+
     public QueryPlan failingAtOnceThrough(@Nullable Long slide) {
-        return new QueryPlan(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, slide);
+        return new QueryPlan(
+                version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, slide, restatedAfter, fault);
+    }
+
+    public QueryPlan restatingAfter(@Nullable Long slide) {
+        return new QueryPlan(
+                version,
+                slideSeconds,
+                offsetSeconds,
+                globals,
+                keyed,
+                gather,
+                columns,
+                failsAtOnceThrough,
+                slide,
+                fault);
+    }
+
+    public QueryPlan withFault(@Nullable String cause) {
+        return new QueryPlan(
+                version,
+                slideSeconds,
+                offsetSeconds,
+                globals,
+                keyed,
+                gather,
+                columns,
+                failsAtOnceThrough,
+                restatedAfter,
+                cause);
     }
 
     public boolean failsAtOnceAt(long slide) {

@@ -91,6 +91,11 @@ public record WindowAggregate(
             return this == INCREASE || this == INTEGRAL;
         }
 
+        /** Whether it gives a row to a group that has no reading in the window. */
+        public boolean keepsRows() {
+            return this == INTEGRAL;
+        }
+
         /** How many longs hold a group's state over exact numbers, for merging it. 0 if its size has no bound. */
         public int parts() {
             return switch (this) {

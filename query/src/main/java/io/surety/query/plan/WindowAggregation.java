@@ -1,6 +1,8 @@
 package io.surety.query.plan;
 
+import io.surety.protocol.ColumnType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,5 +27,25 @@ public record WindowAggregation(
             gapMs = Math.max(gapMs, aggregate.gapMs());
         }
         return Math.ceilDiv(gapMs, 1000);
+    }
+
+    /** Whether a row's COUNT(*) may be 0. */
+    public boolean keepsRows() {
+        return aggregates.stream().anyMatch(aggregate -> aggregate.kind().keepsRows());
+    }
+
+    /** What a value index holds for one of its aggregates' measures. */
+    public Measure indexed(Measure measure) {
+        return new Measure(measure.value(), Expression.both(where, measure.filter()));
+    }
+
+    /** Whether 0.3.0 may have given it another task's value index. It named them by a form in which texts were not quoted. */
+    public boolean indexesByText() {
+        return aggregates.stream()
+                .filter(aggregate -> aggregate.kind() == WindowAggregate.Kind.QUANTILE_EXCEEDS)
+                .map(aggregate -> indexed(aggregate.measure()))
+                .flatMap(measure ->
+                        Stream.concat(Stream.ofNullable(measure.value()), Stream.ofNullable(measure.filter())))
+                .anyMatch(value -> value.contains(part -> part.type().equals(ColumnType.VARCHAR)));
     }
 }

@@ -6,6 +6,9 @@ import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.SuretyException;
+import io.surety.query.Digest;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -71,6 +74,7 @@ record Tickets(Gateway gateway) {
         Ticket brought = ticketIn(header);
         // A ticket that is used again for another call must not be answered with the first one's receipt.
         String call = request.head().method() + " " + request.head().uri() + " " + body;
-        return change.apply(new Ticket(brought.id() + call.hashCode(), brought.madeAfter()));
+        long id = ByteBuffer.wrap(Digest.of(List.of(brought, call))).getLong();
+        return change.apply(new Ticket(id, brought.madeAfter()));
     }
 }

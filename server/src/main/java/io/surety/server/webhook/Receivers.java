@@ -3,6 +3,7 @@ package io.surety.server.webhook;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.WebhookDefinition;
+import io.surety.sql.manifest.Yaml;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -18,9 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** A node's file of the only places that it sends to. It is read at each use, so an edit needs no restart. No error quotes it. */
 public record Receivers(@Nullable Path file) {
@@ -63,10 +62,7 @@ public record Receivers(@Nullable Path file) {
             if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
                 throw new Undelivered("anyone can read " + file + "; run chmod 600 on it");
             }
-            return YAMLMapper.builder()
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .build()
-                    .readTree(Files.readString(file));
+            return Yaml.MAPPER.readTree(Files.readString(file));
         } catch (IOException e) {
             throw new Undelivered("cannot read " + file + " (" + e.getClass().getSimpleName() + ")");
         } catch (JacksonException e) {

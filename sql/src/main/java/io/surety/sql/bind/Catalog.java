@@ -16,4 +16,7 @@ public interface Catalog {
 
     /** Plans a part of the query as a task of its own, whose results the rest reads. */
     TaskDefinition innerTask(BoundQuery part);
+
+    /** Told of each join that equates a BIGINT with a DECIMAL. */
+    void noteUnlikeKey();
 }

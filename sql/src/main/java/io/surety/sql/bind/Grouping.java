@@ -111,7 +111,7 @@ final class Grouping {
         }
         Expression present = presence();
         for (WindowAggregate aggregate : aggregates) {
-            if (aggregate.kind() == Kind.INTEGRAL) {
+            if (aggregate.kind().keepsRows()) {
                 present = Terms.logic(Operator.OR, present, Terms.not(Terms.isNull(register(aggregate))));
             }
         }

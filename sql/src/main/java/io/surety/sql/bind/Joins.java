@@ -130,7 +130,8 @@ final class Joins {
             }
         }
         try {
-            return lookup.on(condition(lookup.left(), lookup.right(), needsWindowEnd), ofWhere);
+            return lookup.on(
+                    condition(lookup.left(), lookup.right(), needsWindowEnd), ofWhere, relations::noteUnlikeKey);
         } catch (Refusal refusal) {
             throw refusal.orAt(join);
         }

@@ -49,7 +49,7 @@ final class Lookup {
     }
 
     /** @param ofWhere equalities that the query applies later, and that may give the key too */
-    Scope on(@Nullable Expression condition, List<Expression> ofWhere) {
+    Scope on(@Nullable Expression condition, List<Expression> ofWhere, Runnable onUnlikeKey) {
         List<Expression> rest = new ArrayList<>(conjuncts(condition).toList());
         List<Cell> ownKey = new ArrayList<>();
         List<Cell> soughtKey = new ArrayList<>();
@@ -61,7 +61,12 @@ final class Lookup {
                 throw new Refusal(key.name() + " cannot be looked up by a stream's column that may be null");
             }
             soughtKey.add(Objects.requireNonNull(sought.frame().origin().cellOf(key.value())));
-            equals.put(shifted(key.value()), own);
+            // The left column can stand in for the key, unless only one is a BIGINT, which divides in another way.
+            if (own.type().kind() == key.value().type().kind()) {
+                equals.put(shifted(key.value()), own);
+            } else {
+                onUnlikeKey.run();
+            }
         }
         Frame frame = rows.relation()
                 .frame()

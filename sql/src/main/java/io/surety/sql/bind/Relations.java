@@ -29,6 +29,10 @@ final class Relations {
         this.catalog = catalog;
     }
 
+    void noteUnlikeKey() {
+        catalog.noteUnlikeKey();
+    }
+
     static Expression plusMs(Expression time, long millis) {
         return Expression.Call.of(
                 millis < 0 ? Operator.SUBTRACT : Operator.ADD,

@@ -83,11 +83,14 @@ final class ValidatedSql {
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
         List<String> streams =
                 catalog.streams().stream().map(StreamDefinition::name).toList();
-        Stream.concat(
-                        streams.stream(),
-                        catalog.taskNames().stream()
-                                .filter(task -> streams.stream().noneMatch(task::equalsIgnoreCase)))
-                .forEach(name -> schema.add(name, new StreamTable(() -> new Relations(catalog).named(name))));
+        streams.forEach(name -> schema.add(name, new StreamTable(() -> new Relations(catalog).named(name))));
+        TaskNames tasks = new TaskNames(parsed, catalog.taskNames());
+        catalog.taskNames().stream()
+                .filter(task -> streams.stream().noneMatch(task::equalsIgnoreCase) && tasks.mayMean(task))
+                .forEach(task -> schema.add(task, new StreamTable(() -> {
+                    tasks.requireMeant(task);
+                    return new Relations(catalog).named(task);
+                })));
         var connection = CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
         validator = SqlValidatorUtil.newValidator(
                 OPERATORS, new CalciteCatalogReader(schema, List.of(), types, connection), types, VALIDATOR);

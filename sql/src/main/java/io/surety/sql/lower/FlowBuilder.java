@@ -220,13 +220,13 @@ final class FlowBuilder {
         flow.select(renumbered.filter(), renumbered.values(), keyCount);
     }
 
-    /** The aggregates that are read. {@code columns} comes with the keys, and gains theirs. */
+    /** The aggregates that are read, or that decide which rows exist. {@code columns} comes with the keys, and gains theirs. */
     private static List<WindowAggregate> used(List<WindowAggregate> all, Wanted wanted, List<Expression> columns) {
         int keyCount = columns.size();
         List<WindowAggregate> used = new ArrayList<>();
         for (int index = 0; index < all.size(); index++) {
             Input column = new Input(keyCount + index, all.get(index).type());
-            if (wanted.contains(column::equals)) {
+            if (wanted.contains(column::equals) || all.get(index).kind().keepsRows()) {
                 used.add(all.get(index));
                 columns.add(column);
             }

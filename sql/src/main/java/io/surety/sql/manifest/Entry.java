@@ -7,10 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
  * A place in a manifest, which may hold nothing. Reading it as what it is not throws an error that names the place.
@@ -20,9 +18,6 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public record Entry(String path, String name, JsonNode node) {
     private static final int MAX_MANIFEST_CHARS = 1 << 20;
     private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]{0,63}");
-    private static final YAMLMapper YAML = YAMLMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .build();
 
     /** Reads YAML, of which JSON is a subset. */
     public static Entry parse(String text) {
@@ -30,7 +25,7 @@ public record Entry(String path, String name, JsonNode node) {
             throw new SuretyException(ErrorCode.TOO_LARGE, "a manifest may have " + MAX_MANIFEST_CHARS + " characters");
         }
         try {
-            return new Entry("", "", YAML.readTree(text));
+            return new Entry("", "", Yaml.MAPPER.readTree(text));
         } catch (JacksonException malformed) {
             TokenStreamLocation place = malformed.getLocation();
             String where = place == null ? "" : "line " + place.getLineNr() + ", column " + place.getColumnNr() + ": ";

@@ -2,19 +2,18 @@ package io.surety.operators.keyed.index;
 
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.platform.Disk;
-import io.surety.query.plan.Expression;
+import io.surety.query.Digest;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
-import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +97,6 @@ public final class ValueIndexes {
     }
 
     private static String nameOf(WindowAggregation plan, Measure measure) {
-        Measure whole = new Measure(measure.value(), Expression.both(plan.where(), measure.filter()));
-        return plan.windowSeconds() + "-"
-                + UUID.nameUUIDFromBytes(whole.toString().getBytes(StandardCharsets.UTF_8));
+        return plan.windowSeconds() + "-" + HexFormat.of().formatHex(Digest.of(plan.indexed(measure)));
     }
 }

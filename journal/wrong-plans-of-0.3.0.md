@@ -1,0 +1,17 @@
+# Wrong plans of 0.3.0
+
+A running task keeps its plan, so fixing the planner does nothing for a task that lacks an [unread INTEGRAL](rows-of-an-unread-integral.md), divides a [joined key](the-type-of-a-joined-key.md) wrongly, or reads a [namesake](a-task-and-its-namesake.md).
+
+| option | why not |
+| --- | --- |
+| Mend the plan in place | Its derived streams lack the columns, and its blocks the history, that the right plan reads. |
+| Delete the task and add it again | That drops its results and webhooks unasked. |
+| `TaskStop.forGood` | It hides past results too, and tasks that read it take no notice. |
+
+So plans have version 3, and the upgrade writes a `fault` into a wrong one. Its further results fail with that cause, which reaches every kind of reader as any failure does. Being in the plan, it is in backups too. It travels in each slide's globals, so such a task no longer passes empty slides in one step.
+
+`PlanReview` plans the query again, and compares only the marks of the three faults, since sound plans may differ in shape. It errs towards failing: a query that spelled `Peak` as `peak` before there was a `peak` is failed too.
+
+Rows are published as changes. A sound plan whose state was wrong, through a [shared index](filters-that-print-alike.md) or a [hidden failure](a-count-of-zero.md), would send right changes to readers with wrong rows. `restatedAfter` makes the first result after the upgrade a base, with no changes beside it.
+
+**Test.** `EdgeGraphsTest.storedPlansFailAloudOnlyIfTheyAreWrong` runs plans that the released 0.3.0 compiled. Restating and old checkpoints have no test here yet. They were tried once on three real nodes: 0.3.0 had 98 of 100 outlier results wrong, and after the upgrade all 30 were right, for a reader from before it and one from after. A hidden division by zero failed its reader from the first new result.
