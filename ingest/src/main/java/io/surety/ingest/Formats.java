@@ -14,6 +14,9 @@ public final class Formats {
     /** Of entries and snapshots. */
     public static final int VERSION = 7;
 
+    /** The first that remembers when keys came on. */
+    public static final int TURNOVER = 7;
+
     /** The first in which slides that are not held go to disk too, and the oldest have their {@code Headway}. */
     public static final int ANY_SPILLS = 6;
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each home has one plug, and the lateness is 5 s. */
 class EarlyCloseTest {
@@ -90,6 +91,29 @@ class EarlyCloseTest {
         long back = run(10, HOMES);
 
         drain(first, back, 700, HOMES);
+    }
+
+    @Test
+    void soDoesAFewHomesGapWithinAHoldForOthers() {
+        run(10, 800);
+        long gap = run(4, 795);
+        long back = run(15, 800);
+
+        drain(gap, back, 795, 800);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a home that lacks single readings is taken to have none",
+            withExceptions = AssertionError.class)
+    void aBacklogThatLeavesOutOneSecondMaySendItLater() {
+        long first = run(20, 700);
+        long back = run(1, 800);
+        drain(first, first + 10, 700, 800);
+        drain(first + 11, back, 700, 800);
+        run(20, 800);
+
+        drain(first + 10, first + 11, 700, 800);
     }
 
     @Test

@@ -14,8 +14,10 @@ import io.surety.reference.ShortSeconds;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Made-up fleets of every kind, on one partition and on three. */
 class HoldRuleTest {
@@ -71,6 +73,32 @@ class HoldRuleTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "a key with no rhythm owes nothing", withExceptions = AssertionError.class)
+    void aThirdOfAFleetThatReportsOnChangeLosesNoBacklog() {
+        assertThat(play(new FleetTrace(Kind.ON_CHANGE, 30, 200, 1).withOutage(0.3, 120, 150, Order.OLDEST_FIRST))
+                        .lostReadings)
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "rhythms count only after 20 repeats", withExceptions = AssertionError.class)
+    void norDoesAYoungFleetOfThreeSlowKeys() {
+        assertThat(play(new FleetTrace(Kind.MINUTE, 3, 450, 1).withOutage(1, 250, 370, Order.OLDEST_FIRST))
+                        .lostReadings)
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a departure looks like an outage", withExceptions = AssertionError.class)
+    void aTinyFleetThatChurnsIsNotHeld() {
+        assertThat(play(new FleetTrace(Kind.CHURN, 8, 400, 2)).ticksHeld).isZero();
+    }
+
+    private static FleetRun play(FleetTrace trace) {
+        return new FleetRun(trace, 1, OUTAGE).play(_ -> {}, (_, _) -> {});
+    }
+
     /** Asks about the oldest open second, unless some partition has closed it and so is owed nothing. */
     private static void compare(TestStream stream, ShortSeconds model, Set<Boolean> answers) {
         long slide = stream.closedEverywhere() + 1;
@@ -91,9 +119,10 @@ class HoldRuleTest {
                                 second)))
                 .reduce(Roll::plus)
                 .orElseThrow();
+        long writtenOff = machine.holds().habits().rhythms().writtenOffThrough();
         boolean longHold = slide % 2 == 0;
-        boolean expected =
-                model.isShort(new ShortSeconds.Question(slide, second.since(), second.horizon(), 0.95, longHold));
+        boolean expected = model.isShort(
+                new ShortSeconds.Question(slide, second.since(), writtenOff, second.horizon(), 0.95, longHold));
         assertThat(HoldRule.isShort(roll, second, 0.95, longHold))
                 .as("%s with %s", second, roll)
                 .isEqualTo(expected);

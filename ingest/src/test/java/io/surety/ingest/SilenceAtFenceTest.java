@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small partition is split in two. The lateness is 5 s, and a second is held for 5 minutes at most. */
 class SilenceAtFenceTest {
@@ -190,7 +189,7 @@ class SilenceAtFenceTest {
         split();
         runUntil(fence + begins, fleet);
         runUntil(fence + begins + 4, _ -> 0);
-        run(12);
+        run(7);
         assertClosesOnTime();
     }
 
@@ -211,7 +210,6 @@ class SilenceAtFenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "children are asked only once a second is due", withExceptions = AssertionError.class)
     void aMissedSecondDoesNotWaitForChildrenThatAnsweredBeforeItWasDue() {
         split();
         runUntil(fence + 5, slide -> slide == fence ? 0 : HOMES);

@@ -18,12 +18,25 @@ public final class ShortSeconds {
      * Whether a second is short.
      *
      * @param since the fleet is taken as it was before this second
+     * @param writtenOff keys that stopped in the seconds up to this one have left
      * @param present the newest second whose readings should have begun to come
      * @param longHold whether the second is in a hold that has lasted
      */
-    public record Question(long second, long since, long present, double below, boolean longHold) {}
+    public record Question(long second, long since, long writtenOff, long present, double below, boolean longHold) {}
 
-    private record Habit(Object home, long last, long next, long shortest, long longest, boolean rhythm, long keptFor) {
+    private record Habit(
+            Object home, long last, long next, long shortest, long longest, boolean rhythm, long keptFor, int gaps) {
+        boolean isProven() {
+            return rhythm && gaps >= 4 && keptFor >= Math.min(60, 15 * longest);
+        }
+
+        boolean isInArrears(Question asked) {
+            return isProven()
+                    && last + longest < asked.since
+                    && next - last > tolerated()
+                    && next >= asked.second + longest;
+        }
+
         long tolerated() {
             return Math.max(5, longest * 3 / 2);
         }
@@ -104,7 +117,8 @@ public final class ShortSeconds {
                 like.isEmpty() ? 0 : like.first(),
                 like.isEmpty() ? 0 : like.last(),
                 rhythm && proofFrom < seconds.size() - 1,
-                seconds.getLast() - seconds.get(proofFrom));
+                seconds.getLast() - seconds.get(proofFrom),
+                seconds.size() - 1 - proofFrom);
     }
 
     private static boolean isProof(List<Long> seconds) {
@@ -129,20 +143,83 @@ public final class ShortSeconds {
         double mean = recent.stream().mapToLong(Long::longValue).average().orElse(0);
         double chance = Math.max(Math.sqrt(least), mean - least) * Math.sqrt(60.0 / recent.size());
         boolean thin = least > 0 && count(asked.second) < Math.max(1, least - chance);
-        if (owing.isEmpty() || !(thin || keepsRhythm(asked, habits))) {
-            return false;
-        }
         long reported = secondsByKey.values().stream()
                 .filter(seconds -> seconds.contains(asked.second))
                 .count();
+        long present = habits.stream()
+                .filter(habit -> asked.since - habit.last <= habit.longest)
+                .count();
+        double ofFleet = share(present, lost(asked, habits));
+        if (!thin && !keepsRhythm(asked, habits)) {
+            long proven = Math.max(
+                    0,
+                    owing.stream()
+                                    .filter(habit -> habit.isProven() && habit.longest <= 3 * habit.shortest)
+                                    .count()
+                            - mostOfOneHome(owing));
+            double share = share(reported, proven) * ofFleet;
+            return share + 3 * Math.sqrt((1 - share) / (double) Math.max(1, reported + proven)) < asked.below;
+        }
+        if (reported == 0) {
+            return !owing.isEmpty();
+        }
         long left = habits.stream().filter(habit -> habit.hasLeft(asked)).count();
         boolean loneSkipper = owing.size() == 1 && owing.getFirst().skips();
-        long leftOut = reported > 0 && (loneSkipper || left >= 2)
-                ? Collections.max(owing.stream()
-                        .collect(Collectors.groupingBy(Habit::home, Collectors.counting()))
-                        .values())
-                : 0;
-        return (double) reported / (double) (reported + owing.size() - leftOut) < asked.below;
+        long leftOut = loneSkipper || left >= 2 ? mostOfOneHome(owing) : 0;
+        return share(reported, owing.size() - leftOut) * ofFleet < asked.below;
+    }
+
+    private static double share(long here, long missing) {
+        return missing == 0 ? 1 : (double) here / (double) (here + missing);
+    }
+
+    private static long mostOfOneHome(List<Habit> habits) {
+        return habits.stream().collect(Collectors.groupingBy(Habit::home, Collectors.counting())).values().stream()
+                .reduce(0L, Math::max);
+    }
+
+    /** How far the fleet is under its largest size of the last 15 minutes, less one key for each second in which keys came or went. */
+    private long lost(Question asked, List<Habit> habits) {
+        if (asked.writtenOff >= asked.since || habits.stream().noneMatch(habit -> habit.isInArrears(asked))) {
+            return 0;
+        }
+        NavigableMap<Long, Long> changes = new TreeMap<>();
+        secondsByKey.forEach((key, all) -> {
+            List<Long> seconds = List.copyOf(all.headSet(asked.second));
+            seconds.stream().limit(1).forEach(first -> changes.merge(first, 1L, Long::sum));
+            for (int index = 2; index < seconds.size(); index++) {
+                if (seconds.get(index) - seconds.get(index - 1) > 5) {
+                    Habit then = habitOf(key, seconds.subList(0, index), seconds.get(index));
+                    if (then.next - then.last > then.tolerated()) {
+                        changes.merge(then.last + then.longest, -1L, Long::sum);
+                        changes.merge(then.next, 1L, Long::sum);
+                    }
+                }
+            }
+        });
+        long grew = changes.tailMap(asked.since - 900).values().stream()
+                .filter(change -> change > 0)
+                .count();
+        List<Long> stops = habits.stream()
+                .filter(habit -> habit.isInArrears(asked))
+                .map(habit -> habit.last + habit.longest)
+                .toList();
+        stops.forEach(stop -> changes.merge(stop, -1L, Long::sum));
+        long first = Math.max(asked.writtenOff + 1, asked.since - 900);
+        long larger = 0;
+        long most = 0;
+        for (long change : changes.tailMap(first, true).descendingMap().values()) {
+            larger -= change;
+            most = Math.max(most, larger);
+        }
+        return Math.max(
+                0,
+                most
+                        - grew
+                        - stops.stream()
+                                .filter(stop -> stop >= first)
+                                .distinct()
+                                .count());
     }
 
     private boolean lacksReadings(Question asked, List<Long> recent) {

@@ -66,10 +66,15 @@ final class SilentFleet {
     final List<Reading> refused = new ArrayList<>();
     final Set<Long> everSilent = new HashSet<>();
     String keys = "silent";
+    int firstPartitions = 3;
     int rowSeconds = 100;
     int slideSeconds = 1;
     int holdSeconds = 900;
     LongPredicate silent = _ -> false;
+
+    /** Null for each node in turn. */
+    @Nullable
+    Integer sendsTo;
 
     private final Random random;
     private final List<Reading> backlog = new ArrayList<>();
@@ -78,7 +83,11 @@ final class SilentFleet {
     private int sends;
 
     SilentFleet(long seed) {
-        cluster = new SimulatedCluster(seed, 3, new FileSizes(100_000, 20_000, FileSizes.DEFAULT.feeds()));
+        this(seed, 3);
+    }
+
+    SilentFleet(long seed, int nodes) {
+        cluster = new SimulatedCluster(seed, nodes, new FileSizes(100_000, 20_000, FileSizes.DEFAULT.feeds()));
         simulation = cluster.simulation();
         random = new Random(seed);
     }
@@ -86,7 +95,7 @@ final class SilentFleet {
     /** Runs for half a minute, and ends a few seconds before a slide at which the feeds have every row. */
     void start() {
         simulation.runFor(Math.floorMod(260_500 - simulation.nowMs(), 300_000));
-        apply(3, "");
+        apply(firstPartitions, "");
         route = simulation.await(cluster.gateway(0).route("readings"));
         run(30);
     }
@@ -166,7 +175,7 @@ final class SilentFleet {
     }
 
     private void send(ReadingBatch.Part part, List<Reading> readings) {
-        int node = sends++ % cluster.size();
+        int node = sendsTo == null ? sends++ % cluster.size() : sendsTo;
         CompletableFuture<Verdicts> reply = cluster.gateway(node)
                 .ingest(route.id(), part.partition(), part.readings().encode());
         simulation.schedule(700, () -> {

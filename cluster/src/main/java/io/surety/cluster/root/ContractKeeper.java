@@ -140,12 +140,12 @@ final class ContractKeeper {
         // A result that has had to wait gains the homes that have returned since.
         Proposal proposal = new Proposal(
                 windowEnd, globals, Math.max(windowEnd, stream.timetable().dueThrough(nowMs) - 1));
+        long patienceMs = nowMs < deadlines.withholdAtMs() ? deadlines.withholdAtMs() - nowMs : OVERDUE_RETRY_MS;
         offers.pursue(
                 windowEnd,
                 Long.MIN_VALUE,
                 nowMs > deadlines.withholdAtMs() + USUAL_WORK_MS ? OVERDUE_RETRY_MS : RETRY_MS,
-                () -> earlyTallies.weigh(
-                        stream, proposal, Math.max(OVERDUE_RETRY_MS, deadlines.withholdAtMs() - nowMs)));
+                () -> earlyTallies.weigh(stream, proposal, patienceMs));
         return null;
     }
 

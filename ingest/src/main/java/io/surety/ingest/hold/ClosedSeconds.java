@@ -31,6 +31,17 @@ public final class ClosedSeconds {
         return find(keys, slide);
     }
 
+    /** How many readings a key has in a slide that has any of it, by the newest that have readings. */
+    public double readingsPerKey() {
+        int from = Math.max(0, slides.size() - RecentCounts.FEWEST_SECONDS);
+        long all = readings.subList(from, slides.size()).longStream().sum();
+        return all == 0
+                ? 1
+                : (double) all
+                        / (double)
+                                keys.subList(from, slides.size()).longStream().sum();
+    }
+
     /** The first slide past one that has readings, or Long.MAX_VALUE. */
     public long nextFilled(long slide) {
         int index = countThrough(slide);

@@ -12,7 +12,7 @@ public final class Debts {
     /**
      * A second, and what bears on who owes it.
      *
-     * @param since a key that was due before this slide, and has not reported since, is no longer waited for
+     * @param since a key that was due before this slide, and has not reported since, has stopped
      * @param knownAfter readings up to this slide say nothing
      * @param horizon the newest slide whose readings have usually begun to come by now
      * @param fence later readings are at the partition's heirs
@@ -31,14 +31,22 @@ public final class Debts {
     private final BitSet owing = new BitSet();
     /** The keys that were due, and have not been silent for long enough to tell. */
     private final BitSet undecided = new BitSet();
-    /** Those that never skip, and have left too short a gap to owe it. */
+    /** Those that never skip, and have missed a reading in too short a gap to owe it. */
     private final BitSet lapsed = new BitSet();
+    /** The same of those that do skip. */
+    private final BitSet skipped = new BitSet();
+    /** Those that have been silent since a second that has closed. */
+    private final BitSet stopped = new BitSet();
+    /** Those of them that are not written off. They owe it unless other keys have made up for them all. */
+    private final BitSet inArrears = new BitSet();
 
     private final List<Gap> pastFence = new ArrayList<>();
     private final long[] soughtAtHeirs;
     private final int reported;
     private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
+    private final long lost;
     private boolean firm;
+    private int proven;
 
     /** The rhythms are as of some earlier slide. */
     public Debts(BlockStore store, Sightings sightings, Rhythms rhythms, Second second) {
@@ -47,14 +55,29 @@ public final class Debts {
         BitSet here = sightings.keysIn(second.slide);
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
+        Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
-            if (isDue(rhythms.lastSlide(id), rhythms.of(id))) {
-                Rhythm rhythm = rhythms.of(id);
-                long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
-                long from = Math.max(rhythms.lastSlide(id), sightings.last(id, oldest, second.slide - 1));
+            Rhythm rhythm = rhythms.of(id);
+            if (!isDue(rhythms.lastSlide(id), rhythm)) {
+                continue;
+            }
+            long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
+            long from = Math.max(rhythms.lastSlide(id), sightings.last(id, oldest, second.slide - 1));
+            long missed = from + rhythm.longest();
+            long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
+            if (missed >= second.since) {
                 follow(new Gap(id, sightings.fingerprint(id, 1), from, rhythm), sightings);
+            } else if (from + rhythm.tolerated() <= second.fence
+                    && !mayHaveBeenRefused(from, second.slide)
+                    && sightings.next(id, second.slide, dueAgain) > dueAgain) {
+                stopped.set(id);
+                if (rhythm.isProven() && missed > rhythms.writtenOffThrough()) {
+                    inArrears.set(id);
+                    arrearsBySlide.addTo(missed, 1);
+                }
             }
         }
+        lost = rhythms.turnover().lost(arrearsBySlide, second.since);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
@@ -64,9 +87,13 @@ public final class Debts {
         return second;
     }
 
-    /** By their ids. */
-    public BitSet owing() {
-        return owing;
+    /** By their ids, with those in arrears. */
+    BitSet owing() {
+        BitSet all = (BitSet) owing.clone();
+        if (lost > 0) {
+            all.or(inArrears);
+        }
+        return all;
     }
 
     /** The fingerprints of the keys whose gaps reach the fence. They owe nothing until {@link #hearOfHeirs}. */
@@ -89,6 +116,14 @@ public final class Debts {
         return lapsed;
     }
 
+    BitSet skipped() {
+        return skipped;
+    }
+
+    BitSet stopped() {
+        return stopped;
+    }
+
     public int owingHomes() {
         return owingByHome.size();
     }
@@ -98,20 +133,26 @@ public final class Debts {
                 reported,
                 owing.cardinality(),
                 owingByHome.values().intStream().max().orElse(0),
-                firm);
+                firm,
+                proven,
+                lost);
     }
 
     private boolean isDue(long last, Rhythm rhythm) {
         return last > second.knownAfter
                 && rhythm.isKept()
                 && last + rhythm.shortest() <= second.slide
-                && last + rhythm.longest() >= second.since;
+                && last + rhythm.longest() >= second.since - Turnover.SECONDS;
+    }
+
+    private boolean mayHaveBeenRefused(long first, long last) {
+        Long refusing = second.full.isEmpty() ? null : second.full.ceiling(first);
+        return refusing != null && refusing <= last;
     }
 
     private void follow(Gap gap, Sightings sightings) {
         long due = gap.from + gap.rhythm.shortest();
-        Long refusing = second.full.isEmpty() ? null : second.full.ceiling(due);
-        if (due > second.slide || (refusing != null && refusing <= gap.lastTolerated())) {
+        if (due > second.slide || mayHaveBeenRefused(due, gap.lastTolerated())) {
             return;
         }
         long next = sightings.next(gap.id, second.slide, gap.lastTolerated());
@@ -128,10 +169,11 @@ public final class Debts {
             owing.set(gap.id);
             owingByHome.addTo(gap.home, 1);
             firm |= !gap.rhythm.skips();
+            proven += gap.rhythm.isProven() && gap.rhythm.isTight() ? 1 : 0;
         } else if (next == Long.MAX_VALUE) {
             undecided.set(gap.id);
-        } else if (!gap.rhythm.skips()) {
-            lapsed.set(gap.id);
+        } else if (next - gap.from >= 2L * gap.rhythm.shortest()) {
+            (gap.rhythm.skips() ? skipped : lapsed).set(gap.id);
         }
     }
 }

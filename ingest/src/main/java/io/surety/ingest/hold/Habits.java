@@ -76,13 +76,24 @@ public final class Habits {
      * @param askedAfter another partition may yet ask about the slides past this one
      */
     public void closing(long through, boolean expired, long askedAfter) {
+        if (expiredFrom != Long.MIN_VALUE && !expired) {
+            writeOffThrough(store.closedThrough());
+        }
         if (!expired) {
             expiredFrom = Long.MIN_VALUE;
         } else if (expiredFrom == Long.MIN_VALUE) {
             expiredFrom = store.closedThrough() + 1;
         }
+        if (expired && judgedSince(through + 1) > through) {
+            writeOffThrough(through);
+        }
         rhythms.learnThrough(through, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
         closed.forgetThrough(askedAfter - RecentCounts.SECONDS - RecentCounts.UNPROVEN_SECONDS);
+    }
+
+    /** Stops waiting for the keys that stopped in the slides up to one. */
+    public void writeOffThrough(long slide) {
+        rhythms.turnover().writeOffThrough(slide);
     }
 
     public long heapBytes() {
@@ -96,8 +107,8 @@ public final class Habits {
         out.putLong(newestSlide).putLong(expiredFrom);
     }
 
-    public void restore(ByteReader in) {
-        rhythms = Rhythms.read(in);
+    public void restore(ByteReader in, boolean hasTurnover) {
+        rhythms = Rhythms.read(in, hasTurnover);
         closed = ClosedSeconds.read(in);
         lagsMs.clear();
         lagsMs.addAll(PackedLists.read(in));

@@ -39,7 +39,7 @@ public final class HoldRule {
 
     /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */
     public static boolean mayLack(Roll own, Debts.Second second, double below) {
-        return own.keys().owing() > 0
+        return own.keys().owing() + own.keys().lost() > 0
                 || hasFallen(own, below)
                 || own.before().isUnderMeasure(own.readings())
                 || isSilent(own, second, below);
@@ -72,9 +72,15 @@ public final class HoldRule {
     private static boolean lacksKeys(Roll roll, double below) {
         Roll.Keys keys = roll.keys();
         Roll.Fleet fleet = roll.fleet();
-        // Among keys that report on change, a few keep a rhythm by luck, so the count must bear them out.
-        if (fleet.repeats() < FLEET || !(fleet.keepsRhythm() || roll.before().isUnusuallyLow(roll.readings()))) {
+        if (fleet.repeats() < FLEET) {
             return false;
+        }
+        // Among keys that report on change, a few keep a rhythm by luck. Unless the count bears them out, it takes
+        // more.
+        if (!fleet.keepsRhythm() && !roll.before().isUnusuallyLow(roll.readings())) {
+            long owing = Math.max(0, keys.proven() - keys.mostOfOneHome());
+            double share = shareReported(roll, owing);
+            return share + 3 * Math.sqrt((1 - share) / (double) Math.max(1, keys.reported() + owing)) < below;
         }
         if (keys.reported() == 0) {
             return keys.owing() > 0;
@@ -82,7 +88,17 @@ public final class HoldRule {
         // A key that skips will now and then skip many, and where keys come and go so do whole homes.
         boolean byChance = (keys.owing() == 1 && !keys.firm()) || fleet.left() > 1;
         long owing = keys.owing() - (byChance ? keys.mostOfOneHome() : 0);
-        return (double) keys.reported() / (double) (keys.reported() + owing) < below;
+        return shareReported(roll, owing) < below;
+    }
+
+    /** Lost keys count by their share of the fleet, since nothing says in which seconds they would have reported. */
+    private static double shareReported(Roll roll, long owing) {
+        return shareOf(roll.keys().reported(), owing)
+                * shareOf(roll.fleet().present(), roll.keys().lost());
+    }
+
+    private static double shareOf(long here, long missing) {
+        return missing == 0 ? 1 : (double) here / (double) (here + missing);
     }
 
     private static boolean isSilent(Roll roll, Debts.Second second, double below) {

@@ -23,6 +23,7 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
     private static final int GAPS = 4;
     private static final int CLOSE_GAPS = 2;
     private static final int PROOF_SECONDS = 60;
+    private static final int PROOF_GAPS = 15;
     private static final int MOST_SECONDS = (1 << 24) - 1;
     private static final long PROVEN = new Rhythm(0, 0, GAPS, PROOF_SECONDS, KEPT).bits() >>> 48;
 
@@ -46,6 +47,16 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
     /** In its first minute, a key that skips cannot be told from one that reports on change. */
     boolean isSettled() {
         return isKept() && (!skips() || seconds == PROOF_SECONDS);
+    }
+
+    /** Whether it has lasted for too many gaps to be luck. */
+    boolean isProven() {
+        return isKept() && gaps == GAPS && seconds >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest);
+    }
+
+    /** Whether it has never left out more than two readings in a row. */
+    boolean isTight() {
+        return longest <= 3 * shortest;
     }
 
     /** Whether it leaves readings out when nothing is wrong. */

@@ -21,6 +21,7 @@ public final class Rhythms {
     private long[] rhythms = new long[0];
     private long through;
     private long repeats;
+    private Turnover turnover;
 
     // Most keys report every second, so those are dealt with 64 at a time. These bitmaps only save work, and are not
     // stored.
@@ -39,6 +40,7 @@ public final class Rhythms {
 
     Rhythms(long through) {
         this.through = through;
+        turnover = new Turnover(through);
     }
 
     /** For a leader that looks past seconds which have yet to close. */
@@ -47,6 +49,7 @@ public final class Rhythms {
         copy.lastSlides = lastSlides.clone();
         copy.rhythms = rhythms.clone();
         copy.repeats = repeats;
+        copy.turnover = turnover.copy();
         copy.newestKeys = newestKeys.clone();
         copy.newestSlide = newestSlide;
         copy.steadyKeys = steadyKeys.clone();
@@ -65,6 +68,21 @@ public final class Rhythms {
                 (readings, each) -> onKeys.accept(
                         each, learn(each, readings.keyBits(store.keys().idLimit()), store.floor())));
         through = slide;
+        turnover.closedThrough(slide);
+    }
+
+    Turnover turnover() {
+        return turnover;
+    }
+
+    /** The keys that stopped in the slides up to this one have left. */
+    public long writtenOffThrough() {
+        return turnover.writtenOffThrough();
+    }
+
+    /** Leaves it as a snapshot of an older format would. */
+    public void forgetTurnover() {
+        turnover = new Turnover(through);
     }
 
     long through() {
@@ -77,12 +95,14 @@ public final class Rhythms {
         int kept = 0;
         int repeating = 0;
         int left = 0;
+        int present = 0;
         int step = (rhythms.length / CENSUS_IDS) | 1;
         for (int id = 0; id < rhythms.length; id += step) {
             long last = lastSlide(id);
             if (last > knownAfter) {
                 Rhythm rhythm = of(id);
                 keys += step;
+                present += slide - last <= rhythm.longest() ? step : 0;
                 repeating += step * Integer.signum(rhythm.shortest());
                 if (rhythm.isKept() && slide - last > rhythm.tolerated() && slide - last < LATELY_SECONDS) {
                     left += step;
@@ -91,7 +111,7 @@ public final class Rhythms {
                 }
             }
         }
-        return new Roll.Fleet(keys, repeating, kept, left, repeats);
+        return new Roll.Fleet(keys, present, repeating, kept, left, repeats);
     }
 
     int idLimit() {
@@ -121,14 +141,18 @@ public final class Rhythms {
         out.putSigned(through).putVarint(repeats).putVarint(rhythms.length);
         PackedLongs.write(out, lastSlides, 0, rhythms.length);
         PackedLongs.write(out, rhythms, 0, rhythms.length);
+        turnover.write(out);
     }
 
-    static Rhythms read(ByteReader in) {
+    static Rhythms read(ByteReader in, boolean hasTurnover) {
         Rhythms read = new Rhythms(in.getSigned());
         read.repeats = in.getVarint();
         read.resize(PackedLongs.readCount(in));
         PackedLongs.read(in, read.lastSlides, 0, read.idLimit());
         PackedLongs.read(in, read.rhythms, 0, read.idLimit());
+        if (hasTurnover) {
+            read.turnover = Turnover.read(in);
+        }
         return read;
     }
 
@@ -167,7 +191,12 @@ public final class Rhythms {
                 // The id may have been another key's.
                 rhythms[id] = Rhythm.NONE.bits();
                 known--;
+                turnover.cameOn(slide);
             } else if (!Rhythm.expects(rhythms[id], slide - last)) {
+                Rhythm rhythm = of(id);
+                if (rhythm.longest() > 0 && slide - last > rhythm.tolerated()) {
+                    turnover.cameBack(last + rhythm.longest(), slide);
+                }
                 rhythms[id] = after(rhythms[id], slide - last);
             } else if (Rhythm.expects(rhythms[id], 1)) {
                 steady |= 1L << id;

@@ -21,12 +21,13 @@ public record Roll(
     /**
      * The keys that are known.
      *
+     * @param present those that are not overdue
      * @param repeating the keys that have reported more than once
      * @param kept those of them that keep a rhythm
      * @param left those that kept one until lately, and are no longer waited for
      * @param repeats how often a key has reported again
      */
-    public record Fleet(long keys, long repeating, long kept, long left, long repeats) {
+    public record Fleet(long keys, long present, long repeating, long kept, long left, long repeats) {
         boolean keepsRhythm() {
             return 10 * kept >= 9 * Math.max(1, repeating);
         }
@@ -34,6 +35,7 @@ public record Roll(
         private Fleet plus(Fleet other) {
             return new Fleet(
                     keys + other.keys,
+                    present + other.present,
                     repeating + other.repeating,
                     kept + other.kept,
                     left + other.left,
@@ -46,11 +48,13 @@ public record Roll(
      *
      * @param mostOfOneHome the most that owe it and share their first column
      * @param firm whether some key owes it that never skips
+     * @param proven those that owe it whose rhythms are tight, and cannot be luck
+     * @param lost how many keys the whole fleet is down by, of those that stopped in seconds which have closed
      */
-    public record Keys(long reported, long owing, long mostOfOneHome, boolean firm) {
+    public record Keys(long reported, long owing, long mostOfOneHome, boolean firm, long proven, long lost) {
         /** Of a second that takes no more readings, and so is owed none. */
         public static Keys settled(long reported) {
-            return new Keys(reported, 0, 0, false);
+            return new Keys(reported, 0, 0, false, 0, 0);
         }
 
         private Keys plus(Keys other) {
@@ -58,14 +62,16 @@ public record Roll(
                     reported + other.reported,
                     owing + other.owing,
                     Math.max(mostOfOneHome, other.mostOfOneHome),
-                    firm || other.firm);
+                    firm || other.firm,
+                    proven + other.proven,
+                    lost + other.lost);
         }
     }
 
     /** Of a partition that has only later seconds. */
     public static Roll ofHeir(long nextFilled, long backlogAtMs) {
         return new Roll(
-                new Fleet(0, 0, 0, 0, 0), Keys.settled(0), 0, RecentCounts.NONE, false, nextFilled, backlogAtMs);
+                new Fleet(0, 0, 0, 0, 0, 0), Keys.settled(0), 0, RecentCounts.NONE, false, nextFilled, backlogAtMs);
     }
 
     public Roll with(Keys other) {
@@ -88,20 +94,32 @@ public record Roll(
     }
 
     void write(ByteWriter out) {
-        out.putVarint(fleet.keys).putVarint(fleet.repeating).putVarint(fleet.kept);
+        out.putVarint(fleet.keys)
+                .putVarint(fleet.present)
+                .putVarint(fleet.repeating)
+                .putVarint(fleet.kept);
         out.putVarint(fleet.left).putVarint(fleet.repeats);
         out.putVarint(keys.reported)
                 .putVarint(keys.owing)
                 .putVarint(keys.mostOfOneHome)
-                .putBoolean(keys.firm);
+                .putBoolean(keys.firm)
+                .putVarint(keys.proven)
+                .putVarint(keys.lost);
         before.write(out.putVarint(readings));
         out.putBoolean(hasRoom).putLong(nextFilled).putLong(backlogAtMs);
     }
 
     static Roll read(ByteReader in) {
         return new Roll(
-                new Fleet(in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
-                new Keys(in.getVarint(), in.getVarint(), in.getVarint(), in.getBoolean()),
+                new Fleet(
+                        in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
+                new Keys(
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getBoolean(),
+                        in.getVarint(),
+                        in.getVarint()),
                 in.getVarint(),
                 RecentCounts.read(in),
                 in.getBoolean(),

@@ -108,6 +108,11 @@ public final class SilentHold {
         return spellsOf(home).stream().anyMatch(spell -> spell.isOpenIn(slide) && spell.gainedAtMs != UNDECIDED);
     }
 
+    /** Whether it has closed a slide for all but newcomers. */
+    public boolean awaitsNobodyIn(long slide) {
+        return has(slide) && spells.keySet().longStream().noneMatch(home -> awaits(home, slide));
+    }
+
     /** Call it for the home of each new key. */
     public void meet(long home) {
         if (known.add(home)) {
@@ -135,7 +140,12 @@ public final class SilentHold {
     void closeNextFor(LongList homes, long clockMs) {
         LongSet open = new LongOpenHashSet(known);
         homes.forEach((long home) -> open.remove(home));
-        known.addAll(homes);
+        homes.forEach((long home) -> {
+            // The parent met it during the hold, and had left it out of the slides so far.
+            if (known.add(home) && through > after) {
+                begin(home, after + 1).last = through;
+            }
+        });
         LongSet before = silent();
         closeNext(SilentHomes.without(open, before), SilentHomes.without(before, open), clockMs);
     }

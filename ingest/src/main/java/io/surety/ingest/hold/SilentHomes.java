@@ -1,71 +1,39 @@
 package io.surety.ingest.hold;
 
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
 import io.surety.storage.block.Homes;
+import io.surety.storage.block.Spills;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** The rule for the homes that a held second stays open for. */
+/** The rule for the homes that a held second stays open for. It is good until the store changes. */
 public final class SilentHomes {
-    private SilentHomes() {}
+    private final BlockStore store;
+    private final Spills spills;
+    private final HashKeyTable keys;
+    private final Homes homes;
+    private final Rhythms rhythms;
+    private final double readingsPerKey;
+    private final LongSet silentBefore;
 
-    /** Whether keys that owe a second make up most of what it lacks. If not, nothing tells whose readings are missing. */
-    public static boolean explain(Roll roll) {
-        return roll.keys().owing() > 0
-                && 2.0 * (double) roll.keys().owing() >= roll.before().mean() - (double) roll.readings();
-    }
-
-    /** Whether a second would be short by its count even if every key that may owe it reported. */
-    public static boolean lacksMore(Roll own, Debts debts, double below) {
-        long most = own.readings() + own.keys().owing() + debts.undecided().cardinality();
-        return own.hasRoom()
-                && (own.before().isFarUnder(most, below, 1) || own.before().isSuddenFall(most, below));
-    }
-
-    /** Those with a key that never skips, and is missing from a second though it does not owe it. */
-    public static LongSet lapsed(BlockStore store, Debts debts) {
-        return homesOf(store, debts.lapsed().stream());
-    }
-
-    public static LongSet owing(BlockStore store, Debts debts) {
-        return homesOf(store, debts.owing().stream());
-    }
-
-    /**
-     * A home may owe a second if one of its keys does. Where a key is missing and it is unknown whether it owes, the home may if
-     * nothing has come from it since. One that was silent stays so until it is in a second, with no such key missing.
-     */
-    public static LongSet mayOwe(BlockStore store, Rhythms rhythms, Debts debts, LongSet silentBefore) {
-        long slide = debts.second().slide();
-        HashKeyTable keys = store.keys();
-        BitSet here = new Sightings(store).keysIn(slide);
-        LongSet unsure = homesOf(
-                store,
-                IntStream.iterate(here.nextClearBit(0), id -> id < keys.idLimit(), id -> here.nextClearBit(id + 1))
-                        .filter(id -> keys.hasReadingPast(id, store.floor()))
-                        .filter(id -> debts.undecided().get(id)
-                                || !rhythms.isKept(id, debts.second().knownAfter())));
-        LongSet absent = new LongOpenHashSet(silentBefore);
-        Homes homes = new Homes(store.schema());
-        for (int id = 0; id < keys.idLimit(); id++) {
-            if (keys.hasReadingPast(id, slide - 1)) {
-                long home = homes.of(keys, id);
-                if (!silentBefore.contains(home)) {
-                    unsure.remove(home);
-                } else if (here.get(id)) {
-                    absent.remove(home);
-                }
-            }
-        }
-        LongSet open = owing(store, debts);
-        open.addAll(unsure);
-        open.addAll(absent);
-        return open;
+    /** @param silentBefore the homes for which the newest second that has closed early is open */
+    public SilentHomes(BlockStore store, Spills spills, Habits habits, LongSet silentBefore) {
+        this.silentBefore = silentBefore;
+        this.store = store;
+        this.spills = spills;
+        keys = store.keys();
+        homes = new Homes(store.schema());
+        rhythms = habits.rhythms();
+        readingsPerKey = habits.closed().readingsPerKey();
     }
 
     /** In order. */
@@ -74,8 +42,117 @@ public final class SilentHomes {
                 homes.longStream().filter(home -> !others.contains(home)).sorted());
     }
 
-    private static LongSet homesOf(BlockStore store, IntStream ids) {
-        Homes homes = new Homes(store.schema());
-        return LongOpenHashSet.toSet(ids.mapToLong(id -> homes.of(store.keys(), id)));
+    /** Whether keys report several times a second, so that one which is in a second may have more for it. */
+    public boolean secondsComeInParts() {
+        return readingsPerKey > 1;
+    }
+
+    public LongSet owing(Debts debts) {
+        return homesOf(debts.owing());
+    }
+
+    /**
+     * The homes that may have more for a second.
+     *
+     * @param neighbours of the seconds on either side, if a silence in those may reach into this one
+     * @param foundShort the rolls by which it is short, if it begins a hold
+     */
+    public LongSet mayOwe(Debts debts, List<Debts> neighbours, Roll own, List<Roll> foundShort, double below) {
+        BitSet here = new Sightings(store).keysIn(debts.second().slide());
+        BitSet cutShort = new BitSet();
+        neighbours.forEach(each -> cutShort.or(union(each.owing(), each.lapsed())));
+        cutShort.and(here);
+        long suspects =
+                union(debts.owing(), debts.stopped(), debts.lapsed(), cutShort).cardinality();
+        long unasked = suspects - own.keys().owing();
+        boolean inDoubt = lacksMore(own, suspects + debts.undecided().cardinality(), below)
+                || (!foundShort.isEmpty()
+                        && foundShort.stream()
+                                .noneMatch(roll -> explain(roll, roll.keys().owing() + unasked)));
+        LongSet open = homesOf(union(debts.owing(), cutShort));
+        open.addAll(absent(debts, here, inDoubt));
+        if (inDoubt && secondsComeInParts()) {
+            open.addAll(homesOf(thinned(debts.second().slide(), here)));
+        }
+        return open;
+    }
+
+    /** Whether so many keys make up most of what a second lacks. If not, nothing tells whose readings are missing. */
+    private boolean explain(Roll roll, long suspects) {
+        return suspects > 0
+                && 2 * readingsPerKey * (double) suspects >= roll.before().mean() - (double) roll.readings();
+    }
+
+    /** Whether a second would be short by its count even if so many more keys reported. */
+    private boolean lacksMore(Roll own, long suspects, double below) {
+        long most = own.readings() + Math.round(readingsPerKey * (double) suspects);
+        return own.hasRoom()
+                && (own.before().isFarUnder(most, below, 1) || own.before().isSuddenFall(most, below));
+    }
+
+    /**
+     * The homes that lack a key which does not plainly owe the second. Where nothing tells whether that key was due, any reading
+     * since clears its home, unless that was silent or all are in doubt. Where it has missed a reading, it takes another key that
+     * is in the second or was not due.
+     */
+    private LongSet absent(Debts debts, BitSet here, boolean inDoubt) {
+        BitSet unknown = (BitSet) debts.undecided().clone();
+        IntStream.iterate(here.nextClearBit(0), id -> id < keys.idLimit(), id -> here.nextClearBit(id + 1))
+                .filter(id -> keys.hasReadingPast(id, store.floor()))
+                .filter(id -> !rhythms.isKept(id, debts.second().knownAfter()))
+                .forEach(unknown::set);
+        BitSet missed = union(debts.lapsed(), debts.stopped());
+        debts.skipped().stream()
+                .filter(id -> inDoubt || silentBefore.contains(homes.of(keys, id)))
+                .forEach(missed::set);
+        LongSet unsure = homesOf(unknown);
+        LongSet absent = homesOf(missed);
+        BitSet missing = union(unknown, missed, debts.skipped());
+        long slide = debts.second().slide();
+        for (int id = 0; id < keys.idLimit(); id++) {
+            if (!keys.hasReadingPast(id, store.floor())) {
+                continue;
+            }
+            long home = homes.of(keys, id);
+            if (!inDoubt && keys.hasReadingPast(id, slide - 1) && !silentBefore.contains(home)) {
+                unsure.remove(home);
+            }
+            if (here.get(id) || (!missing.get(id) && isBetweenReadings(id, slide))) {
+                absent.remove(home);
+            }
+        }
+        absent.addAll(unsure);
+        return absent;
+    }
+
+    private boolean isBetweenReadings(int id, long slide) {
+        return rhythms.isKept(id, store.floor())
+                && keys.hasReadingPast(id, slide - rhythms.of(id).longest());
+    }
+
+    /** The keys that have fewer readings in a slide than in the last to close. */
+    private BitSet thinned(long slide, BitSet here) {
+        int[] lacking = new int[keys.idLimit()];
+        try {
+            Block block = spills.preview(slide);
+            if (block == null || store.nextBlock(store.closedThrough() - 1) != store.closedThrough()) {
+                return here;
+            }
+            Arrays.stream(store.read(store.closedThrough()).keyIds())
+                    .filter(here::get)
+                    .forEach(id -> lacking[id]++);
+            Arrays.stream(block.keyIds()).forEach(id -> lacking[id]--);
+        } catch (MissingSlidesException _) {
+            return here;
+        }
+        return here.stream().filter(id -> lacking[id] > 0).collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    private LongSet homesOf(BitSet ids) {
+        return LongOpenHashSet.toSet(ids.stream().mapToLong(id -> homes.of(keys, id)));
+    }
+
+    private static BitSet union(BitSet... sets) {
+        return Arrays.stream(sets).collect(BitSet::new, BitSet::or, BitSet::or);
     }
 }

@@ -3,6 +3,7 @@ package io.surety.ingest.leader;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.Rhythms;
+import io.surety.ingest.hold.Roll;
 import io.surety.ingest.hold.SilentHold;
 import io.surety.ingest.hold.SilentHomes;
 import io.surety.ingest.log.Command;
@@ -10,7 +11,9 @@ import io.surety.ingest.machine.PartitionMachine;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * For one term as leader under {@code keys: silent}, closes each held second on time for the homes that owe it nothing, and all
@@ -45,16 +48,16 @@ final class EarlyCloser {
     /**
      * Closes the next second early, once every batch that came in time for it has been applied.
      *
-     * @param inDoubt whether nothing tells whose readings are missing, so that every home counts as silent until it reports
+     * @param foundShort the rolls by which it is short, if it begins a hold
      */
-    void closeNext(boolean inDoubt, Runnable onCommit) {
+    void closeNext(List<Roll> foundShort, Runnable onCommit) {
         long slide = machine.early().through() + 1;
         if (busy || !machine.mayCloseEarly(slide) || context.isHeldUp(slide)) {
             return;
         }
         SilentHold hold = machine.early().present();
         LongSet before = hold == null ? LongSet.of() : hold.silent();
-        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(debtsOf(slide), before, inDoubt);
+        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, before, foundShort);
         busy = true;
         proposer.hurry(
                 new Command.CloseEarly(
@@ -85,21 +88,28 @@ final class EarlyCloser {
                         _ -> quietSinceMs = Long.MIN_VALUE);
                 drained.clear();
             } else {
-                drained.removeAll(SilentHomes.owing(store, debtsOf(nextToCheck)));
+                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck)));
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }
     }
 
-    private LongSet mayOwe(Debts debts, LongSet silentBefore, boolean inDoubt) {
+    private LongSet mayOwe(long slide, LongSet silentBefore, List<Roll> foundShort) {
         double below = Objects.requireNonNull(machine.timing().outage()).below();
-        if (!inDoubt && !SilentHomes.lacksMore(rolls.of(debts), debts, below)) {
-            return SilentHomes.mayOwe(store, rhythms(), debts, silentBefore);
-        }
-        LongSet homes =
-                SilentHomes.mayOwe(store, rhythms(), debts, machine.early().knownHomes());
-        homes.addAll(SilentHomes.lapsed(store, debts));
-        return homes;
+        SilentHomes rule = rule(silentBefore);
+        Debts debts = debtsOf(slide);
+        // A second whose readings have only begun to come would make every home seem silent.
+        List<Debts> neighbours = LongStream.of(slide - 1, slide + 1)
+                .filter(each -> rule.secondsComeInParts() && machine.tenure().owns(each))
+                .filter(each ->
+                        store.closedThrough() < each && each < debts.second().horizon())
+                .mapToObj(this::debtsOf)
+                .toList();
+        return rule.mayOwe(debts, neighbours, rolls.of(debts), foundShort, below);
+    }
+
+    private SilentHomes rule(LongSet silentBefore) {
+        return new SilentHomes(store, machine.spills(), machine.holds().habits(), silentBefore);
     }
 
     private Debts debtsOf(long slide) {

@@ -8,7 +8,9 @@ import io.surety.ingest.hold.RollCall;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.ingest.machine.Tenure;
 import io.surety.platform.Loop;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +57,12 @@ public final class Inquiry {
     /** Peers that have let a question wait. For a while they are still asked, but not waited for. */
     private final Set<Integer> slow = new HashSet<>();
 
+    /** By fingerprint, the first readings that heirs have reported. A reading that was there stays there. */
+    private final Long2LongOpenHashMap seenAtHeirs = new Long2LongOpenHashMap();
+
+    private long filledAtHeirs = Long.MAX_VALUE;
+    private boolean askingAhead;
+
     public Inquiry(Loop loop, PartitionContext context, PartitionMachine machine, Rolls rolls) {
         this.loop = loop;
         this.context = context;
@@ -82,8 +90,24 @@ public final class Inquiry {
         List<Integer> heirs = context.heirs();
         askHeirs(heirs, debts, HEIRS_PATIENCE_MS, answers -> {
             boolean sure = !heirs.isEmpty() && answers.size() == heirs.size();
-            judgeWithPeers(debts, sum(own.with(debts.count()), answers), below, sure, then);
+            Roll known = own.with(debts.count()).plus(Roll.ofHeir(filledAtHeirs, Long.MIN_VALUE));
+            judgeWithPeers(debts, sum(known, answers), below, sure, then);
         });
+    }
+
+    /** Asks the heirs about the gaps that reach the fence before it is due, when they may have no leaders. */
+    void askAhead(long nowMs) {
+        long fence = machine.tenure().through();
+        if (askingAhead
+                || StreamSchema.slideOf(nowMs) <= fence
+                || machine.timetable().dueAtMs(fence) <= nowMs) {
+            return;
+        }
+        Debts debts = rolls.debtsIfOpen(fence, nowMs);
+        if (debts != null && debts.soughtAtHeirs().length > 0) {
+            askingAhead = true;
+            askHeirs(context.heirs(), debts, HEIRS_PATIENCE_MS, _ -> askingAhead = false);
+        }
     }
 
     /** Answers another's inquiry, within its patience. That comes at once unless a gap reaches this partition's fence. */
@@ -101,12 +125,21 @@ public final class Inquiry {
         long[] sought = debts.soughtAtHeirs();
         LongList asked = LongList.of(Arrays.copyOf(sought, Math.min(sought.length, MOST_SOUGHT)));
         new Round(heirs, heirs, call(debts, asked), answers -> {
+                    remember(asked, answers);
                     debts.hearOfHeirs(IntStream.range(0, sought.length)
-                            .mapToLong(index -> earliest(answers, index % MOST_SOUGHT))
+                            .mapToLong(index -> seenAtHeirs.get(sought[index % MOST_SOUGHT]))
                             .toArray());
                     then.accept(answers);
                 })
                 .start(patienceMs);
+    }
+
+    private void remember(LongList asked, List<RollCall.Answer> answers) {
+        for (int index = 0; index < asked.size(); index++) {
+            seenAtHeirs.mergeLong(asked.getLong(index), earliest(answers, index), Math::min);
+        }
+        answers.forEach(
+                answer -> filledAtHeirs = Math.min(filledAtHeirs, answer.roll().nextFilled()));
     }
 
     private void judgeWithPeers(Debts debts, Roll own, double below, boolean sure, Consumer<Outcome> then) {

@@ -8,6 +8,7 @@ import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
 import io.surety.ingest.hold.RollCall;
 import io.surety.ingest.hold.Sightings;
+import io.surety.ingest.hold.SilentHold;
 import io.surety.ingest.machine.Allowances;
 import io.surety.ingest.machine.Holds;
 import io.surety.ingest.machine.PartitionMachine;
@@ -82,7 +83,7 @@ public final class Rolls {
         RecentCounts before = RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0);
         long readings = habits().readingsIn(slide);
         // One that has closed early for all who are missing counts as having what is usual.
-        if (readings < before.mean() && machine.early().refusesAllThatItLacks(slide)) {
+        if (readings < before.mean() && canGainNothing(slide)) {
             readings = (long) Math.ceil(before.mean());
         }
         return new Roll(
@@ -93,6 +94,16 @@ public final class Rolls {
                 !full && readings < allowances.allowance(slide),
                 Math.min(habits().closed().nextFilled(slide), nextOpenOrFull(slide)),
                 machine.holds().backlog().lastAtMs());
+    }
+
+    private boolean canGainNothing(long slide) {
+        SilentHold hold = machine.early().present();
+        return hold != null
+                && slide > store.closedThrough()
+                && (hold.awaitsNobodyIn(slide)
+                        // Where keys report several times a second, one that is there may have more to come.
+                        || (habits().closed().readingsPerKey() <= 1
+                                && machine.early().refusesAllThatItLacks(slide)));
     }
 
     private long nextOpenOrFull(long slide) {

@@ -8,13 +8,13 @@ import io.surety.ingest.hold.HoldRule;
 import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
 import io.surety.ingest.hold.SilentHold;
-import io.surety.ingest.hold.SilentHomes;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.platform.Loop;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.block.BlockStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** For one term as leader under a stream's {@code outage}, decides whether each second that is due closes or is held, and logs that. */
@@ -84,11 +84,14 @@ final class Warden {
         long due = machine.closableThrough(nowMs);
         SilentHold silent = machine.early().present();
         if (silent != null) {
-            earlyCloser.closeNext(false, onCommit);
+            earlyCloser.closeNext(List.of(), onCommit);
             // Once the oldest second is no longer short, closing for good is quicker.
             if (hold != null && wakeAtMs == Long.MAX_VALUE) {
                 earlyCloser.settleDrained(silent);
             }
+        }
+        if (outage != null) {
+            inquiry.askAhead(nowMs);
         }
         if (outage == null || due < next) {
             hold = null;
@@ -137,8 +140,7 @@ final class Warden {
         } else {
             SilentHold silent = machine.early().present();
             if (silent == null && outcome.isShort()) {
-                earlyCloser.closeNext(
-                        !SilentHomes.explain(outcome.own()) && !SilentHomes.explain(outcome.all()), onCommit);
+                earlyCloser.closeNext(List.of(outcome.own(), outcome.all()), onCommit);
             }
             Roll own = outcome.own();
             hold = new Hold(
@@ -146,7 +148,7 @@ final class Warden {
                     machine.closableThrough(nowMs),
                     own.readings(),
                     Math.round(own.before().mean()),
-                    outcome.isShort() ? own.keys().owing() : 0,
+                    outcome.isShort() ? own.keys().owing() + own.keys().lost() : 0,
                     silent == null
                             ? debts.owingHomes()
                             : silent.awaitedPast(slide - 1).size(),

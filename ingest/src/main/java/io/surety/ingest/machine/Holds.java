@@ -38,6 +38,9 @@ public final class Holds {
     /** Null from the first entry on whose leader logs its closes. */
     private @Nullable OldHolds old;
 
+    /** Of the entry being applied. */
+    private int entryVersion;
+
     private long dueThrough = Long.MIN_VALUE;
     private long closedEverywhere = Long.MIN_VALUE;
     private long lendsAfter = Long.MIN_VALUE;
@@ -66,6 +69,7 @@ public final class Holds {
 
     /** Call it as each entry begins. */
     void follow(int version) {
+        entryVersion = version;
         if (old != null && version >= Formats.LOGGED_CLOSES) {
             lendsAfter = old.countedAfter();
             backlog.holdThrough(old.any() ? old.dueThrough() : Long.MIN_VALUE);
@@ -159,6 +163,11 @@ public final class Holds {
         boolean expired = outage != null && through * 1000 + outage.latenessMs() <= clockMs;
         habits.closing(
                 through, expired, old != null ? through - old.closedCounts().size() : lendsAfter);
+        if (entryVersion < Formats.TURNOVER) {
+            habits.rhythms().forgetTurnover();
+        } else if (outage == null || cutoffs.isBackfilling()) {
+            habits.writeOffThrough(through);
+        }
         backlog.forgetThrough(through);
     }
 
@@ -223,7 +232,7 @@ public final class Holds {
         closedEverywhere = current ? in.getLong() : Long.MIN_VALUE;
         lendsAfter = current ? in.getLong() : Long.MIN_VALUE;
         if (current) {
-            habits.restore(in);
+            habits.restore(in, version >= Formats.TURNOVER);
         }
         backlog = current ? Backlog.read(in) : new Backlog();
     }

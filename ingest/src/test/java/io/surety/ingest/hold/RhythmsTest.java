@@ -55,7 +55,7 @@ class RhythmsTest {
     private static Rhythms restored(Rhythms rhythms) {
         ByteWriter out = new ByteWriter();
         rhythms.write(out);
-        return Rhythms.read(new ByteReader(out.toBytes()));
+        return Rhythms.read(new ByteReader(out.toBytes()), true);
     }
 
     private static ReadingBatch fleet(SplittableRandom random, long slide, int plugs) {

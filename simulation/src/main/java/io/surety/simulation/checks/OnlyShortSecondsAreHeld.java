@@ -123,8 +123,8 @@ final class OnlyShortSecondsAreHeld {
                 .filter(reading -> reading.second() + 1 == place.slide())
                 .count();
         double usual = (double) mostUsual(place);
-        ShortSeconds.Question question =
-                new ShortSeconds.Question(place.slide(), place.slide(), dueAtMs / 1000 + 1, outage.below(), true);
+        ShortSeconds.Question question = new ShortSeconds.Question(
+                place.slide(), place.slide(), Long.MIN_VALUE, dueAtMs / 1000 + 1, outage.below(), true);
         return count < outage.below() * usual - Math.sqrt(usual)
                 || Stream.of(own, come)
                         .anyMatch(readings ->

@@ -60,6 +60,6 @@ final class ShortSecondsAreHeld {
     }
 
     private static boolean isShort(Stream<Reading> readings, long slide, Outage outage) {
-        return modelOf(readings).isShort(new ShortSeconds.Question(slide, slide, slide, outage.below(), false));
+        return modelOf(readings).isShort(new ShortSeconds.Question(slide, slide, slide, slide, outage.below(), false));
     }
 }

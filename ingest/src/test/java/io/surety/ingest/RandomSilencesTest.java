@@ -1,0 +1,86 @@
+package io.surety.ingest;
+
+import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.Outage;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Silences begin and end at any millisecond, in fleets of several periods. A backlog must be saved from the first second
+ * on that plainly lacks more than the twentieth which {@code below} allows. -Dsilences=N tries more seeds.
+ */
+class RandomSilencesTest {
+    private static final int[] PERIODS_MS = {250, 1_000, 3_000, 10_000};
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("silences", 16));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void silencesThatOverlap(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        MeteredHomes homes = fleet(seed, 900_000);
+        long firstMs = homes.nowMs() + random.nextInt(1_000);
+        long secondMs = firstMs + random.nextInt(2_000, 20_000);
+        // The first backlog comes last, so that the seconds are held however few the others are.
+        homes.silence(0, 15, firstMs, firstMs + random.nextInt(25_000, 40_000), 35_000);
+        homes.silence(15, random.nextInt(16, 40), secondMs, secondMs + random.nextInt(2_000, 30_000), 8_000);
+        homes.run(100);
+
+        assertSavesFrom(firstMs + 1_000, homes);
+        assertThat(homes.everWithheld()).allMatch(home -> home % 100 < 40);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSilenceThatSpreads(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        MeteredHomes homes = fleet(seed, 900_000);
+        int step = random.nextInt(2, 5);
+        int steps = Math.ceilDiv(10, step);
+        int apartMs = random.nextInt(8_000, 40_000);
+        long lastMs = homes.nowMs() + (long) steps * apartMs;
+        for (int each = 0; each < steps; each++) {
+            homes.silence(each * step, (each + 1) * step, lastMs - (long) each * apartMs, lastMs + 30_000, 0);
+        }
+        homes.run(steps * apartMs / 1_000 + 55);
+
+        assertSavesFrom(lastMs + 1_000 + homes.periodMs, homes);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSilenceAfterOthersThatBroughtNoBacklog(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        MeteredHomes homes = fleet(seed, 25_000);
+        long atMs = homes.nowMs() + random.nextInt(1_000);
+        homes.powerCut(0, random.nextInt(20), atMs, Long.MAX_VALUE);
+        for (int cuts = random.nextInt(1, 4); cuts > 0; cuts--) {
+            long endMs = atMs + random.nextInt(8_000, 20_000);
+            homes.powerCut(20, 55, atMs, endMs);
+            atMs = endMs + random.nextInt(8_000, 30_000);
+        }
+        homes.silence(70, 100, atMs, atMs + random.nextInt(8_000, 16_000), 0);
+        homes.run((int) (atMs - homes.nowMs()) / 1_000 + 70);
+
+        assertSavesFrom(atMs + 1_000, homes);
+    }
+
+    private static MeteredHomes fleet(int seed, long holdMs) {
+        Outage outage = new Outage(0.95, holdMs, seed / 4 % 2 == 0 ? Outage.Keys.SILENT : Outage.Keys.ALL);
+        MeteredHomes homes = new MeteredHomes(seed, 1 + seed % 3, PERIODS_MS[seed % 4], outage);
+        homes.run(20 + 6 * homes.periodMs / 1_000 + (homes.periodMs > 1_000 ? 20 : 0));
+        return homes;
+    }
+
+    private static void assertSavesFrom(long fromMs, MeteredHomes homes) {
+        assertThat(homes.refusedTimesMs.tailSet(fromMs / 1_000 * 1_000)).isEmpty();
+        assertThat(homes.stream.closedEverywhere()).isEqualTo(PLUGS.closedThrough(homes.nowMs()));
+        Replay.check(homes.stream, 0);
+    }
+}
