@@ -10,7 +10,7 @@ Where a diff gave no reason, the old form was run against the new code. Most cha
 | `OutageTest.aFewLostSecondsDoNotPassForNoise` | Deleted with the class that it called. | **A loss.** One empty second made the minute's least 0, so for a minute no count was short, and keys with no rhythm lost their backlog. Mended [below](#empty-seconds). It is now in `RecentCountsTest`, and on a whole partition in `KeysWithoutRhythmTest`. |
 | `OutageTest.chanceAloneMakesNoSecondShort…` | Deleted likewise. | One of its 200,000 healthy seconds is short. The old bound is a marked test, and another holds the figure at one. |
 | `SilenceAtFenceTest.aMissedSecondDoesNotWaitForChildrenThatAnsweredBeforeItWasDue` | Replaced by a case with no missed second. | A delay: children are now asked only once a second is due. Marked. |
-| `SilenceAtFenceTest.fourMissedSeconds…` | The wait went from 3 s to 12 s. | 7 s is enough. |
+| `SilenceAtFenceTest.fourMissedSeconds…` | The wait went from 3 s to 12 s. | Not put back: the edit to 7 s went into another test, and 7 s is too few. 0.3.0 had 12 s. [It is 9 s since](holds-that-guess.md). |
 | `OutageTest.aRegularLull…` | Lost its check between a send and the next tick. | It passes with it. |
 | `AddedNodeTest.orIsRemoved` | Gained a step that empties the other old copy. | Without that, `remove` answers "ask again", and names no cause. The nodes' statuses do give a way on. Marked. |
 | The simulation's `ShortSecondsAreHeld` | Went from plain counts to a brute force of the rule. | That cannot fail where the rule itself is wrong. The old check runs beside it, as `ThinSecondsAreHeld`. |

@@ -117,6 +117,15 @@ class EarlyCloseTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a departure looks like a silence", withExceptions = AssertionError.class)
+    void aHomeThatLeavesInAHoldIsNotWithheld() {
+        run(10, 800);
+        run(60, 799);
+
+        assertThat(Objects.requireNonNull(partition.hold()).silent()).isEqualTo(200);
+    }
+
+    @Test
     void soDoesASecondThatIsOvertakenInAHold() {
         long first = run(20, 800);
         long overtaken = run(1, 1);

@@ -189,7 +189,7 @@ class SilenceAtFenceTest {
         split();
         runUntil(fence + begins, fleet);
         runUntil(fence + begins + 4, _ -> 0);
-        run(7);
+        run(9);
         assertClosesOnTime();
     }
 
