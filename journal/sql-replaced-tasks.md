@@ -10,3 +10,5 @@ A query finds each task's id once, checks after that that the task is still the 
 **Cost.** One more read of the manifest for each task in a query.
 
 **Test.** `ReplacedTaskTest`; both cases failed before.
+
+**A mistake.** The first fix read the id from the wrong part of the progress line, so every query of a task failed on a real node. The module's tests use fake results and passed. The bug's script showed it, a quarter of an hour after the fix had landed.

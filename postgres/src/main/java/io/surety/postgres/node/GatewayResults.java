@@ -71,7 +71,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
                 new ResultQuery.Tracking(gateway.clusterId(), id, true));
         Subscription subscription = told(() -> await(gateway.subscribe(task, query)));
         try {
-            return Json.MAPPER.readTree(told(() -> await(subscription.next()))).path("from");
+            return Json.MAPPER.readTree(told(() -> await(subscription.next())));
         } finally {
             subscription.close();
         }
