@@ -26,6 +26,7 @@ final class ResultSequence {
     private @Nullable String taskId;
     private @Nullable Long next;
     private @Nullable Long last;
+    private @Nullable Long start;
     private long count;
     private long servedNs = System.nanoTime();
     private @Nullable Long refusedSinceNs;
@@ -82,6 +83,7 @@ final class ResultSequence {
             // It was opened before the task was known. The next request names it, and is told what became of it.
             throw SuretyException.unavailable("two nodes have different tasks of the name " + query.task());
         }
+        start = Objects.requireNonNullElse(start, from);
         next = next == null ? from : Math.max(next, from);
         ended |= query.endsBefore(next);
         notifyAll();
@@ -102,6 +104,14 @@ final class ResultSequence {
         while (next == null && !ended) {
             wait();
         }
+    }
+
+    /** Waits until a node has said where the subscription starts. False too if none ever does. */
+    synchronized boolean startsAtFirst() throws InterruptedException {
+        while (start == null && !ended) {
+            wait();
+        }
+        return start != null && start == ResultQuery.FIRST;
     }
 
     synchronized void offer(Results.Line line) throws InterruptedException {

@@ -75,6 +75,14 @@ public final class Results implements AutoCloseable {
         return Optional.ofNullable(sequence.taskId());
     }
 
+    /**
+     * For a subscription with no {@code from}: waits for a node, and says whether the task had no result yet. Another can then
+     * begin at the same result with {@code from(Long.MIN_VALUE)}.
+     */
+    public boolean startsAtFirst() throws InterruptedException {
+        return sequence.startsAtFirst();
+    }
+
     /** Any thread may call it. The connections end within a few seconds. */
     @Override
     public void close() {

@@ -2,6 +2,7 @@ package io.surety.kafka;
 
 import io.surety.client.Results;
 import io.surety.protocol.SuretyException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A record for each row that changed, and a tombstone for each that went. See journal/kafka-rows.md. */
@@ -25,7 +27,10 @@ final class ByRow implements Layout {
     /** Keys that the topic has and the last result lacks, though they may be back. */
     private final Set<String> withheld = new LinkedHashSet<>();
 
-    private @Nullable Long base;
+    /** The sum of the digests of {@link #rows}. */
+    private long digest;
+
+    private @Nullable Base base;
     private long quietUntil = Long.MIN_VALUE;
     private boolean failing;
 
@@ -49,7 +54,7 @@ final class ByRow implements Layout {
             items = repetition(opening);
         }
         quietUntil = items.isEmpty() ? quietUntil : line.windowEnd() + MOST_QUIET_SECONDS;
-        base = (complete || base == null) ? line.windowEnd() : base;
+        base = (complete || base == null) ? new Base(line.windowEnd(), Long.toHexString(digest)) : base;
         failing = false;
         return items;
     }
@@ -66,8 +71,19 @@ final class ByRow implements Layout {
 
     /** The topic equals a complete result, so all that it holds follows from the last of those, or else from the first. */
     @Override
-    public @Nullable Long base() {
+    public @Nullable Base base() {
         return base;
+    }
+
+    @Override
+    public boolean isIdle() {
+        return rows.isEmpty() && withheld.isEmpty();
+    }
+
+    private static long digestOf(@Nullable String row) {
+        return row == null
+                ? 0
+                : UUID.nameUUIDFromBytes(row.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 
     private List<Item> changedRows(List<String> given, boolean whole, String opening) {
@@ -76,6 +92,7 @@ final class ByRow implements Layout {
             // Such a line does not say why it lacks a row.
             withheld.addAll(before.keySet());
             rows = new LinkedHashMap<>();
+            digest = 0;
         }
         List<Item> items = new ArrayList<>();
         for (String row : given) {
@@ -84,7 +101,7 @@ final class ByRow implements Layout {
             if (!row.equals(before.get(key))) {
                 items.add(new Item(key, opening + shape.row(cells) + "}"));
             }
-            rows.put(key, row);
+            digest += digestOf(row) - digestOf(rows.put(key, row));
             withheld.remove(key);
         }
         return items;
@@ -92,7 +109,7 @@ final class ByRow implements Layout {
 
     private Set<String> goneKeys(Map<String, String> result, boolean complete) {
         Set<String> gone = keys(result, "removed");
-        gone.forEach(rows::remove);
+        gone.forEach(key -> digest -= digestOf(rows.remove(key)));
         withheld.addAll(keys(result, "withheld"));
         if (complete) {
             gone.addAll(withheld);

@@ -10,13 +10,21 @@ interface Layout {
     /** A null value is a tombstone. */
     record Item(String key, @Nullable String value) {}
 
+    /** A result, and a digest of its rows. */
+    record Base(long windowEnd, String digest) {}
+
     List<Item> of(Results.Line line);
 
     List<Item> ofFailure(long windowEnd, SuretyException failure);
 
     /** The result from which another would have to be given them again, to go on as this one does. Null if it needs none. */
     @Nullable
-    Long base();
+    Base base();
+
+    /** Whether the topic holds nothing, so that empty results need no records. */
+    default boolean isIdle() {
+        return false;
+    }
 
     /** Whole results, in parts that are keyed by the task's name. */
     record ByResult(String task, int maxBytes) implements Layout {
@@ -31,7 +39,7 @@ interface Layout {
         }
 
         @Override
-        public @Nullable Long base() {
+        public @Nullable Base base() {
             return null;
         }
 

@@ -15,13 +15,24 @@ import tools.jackson.databind.json.JsonMapper;
 /** Writes a task's rows and keys as JSON objects. Names and cells are JSON text. */
 final class RowShape {
     private final List<String> names;
+    private final List<String> fields = new ArrayList<>();
     private final List<Integer> keyColumns;
     private final List<String> keyNames;
 
     RowShape(List<String> names, List<Integer> keyColumns) {
         this.names = names;
         this.keyColumns = keyColumns;
-        this.keyNames = keyAmong(names);
+        for (String name : names) {
+            // A JSON parser would keep only one of two fields with the same name.
+            String field = name;
+            for (int number = 2; fields.contains(field) || (number > 2 && names.contains(field)); number++) {
+                field = name.substring(0, name.length() - 1) + "_" + number + '"';
+            }
+            fields.add(field);
+        }
+        // Only names that repeat within the key are changed there, so that a topic's keys outlast an upgrade.
+        boolean distinct = keyAmong(names).stream().distinct().count() == keyColumns.size();
+        this.keyNames = keyAmong(distinct ? names : fields);
     }
 
     static RowShape ask(ClusterApi cluster, String task) throws InterruptedException {
@@ -46,7 +57,7 @@ final class RowShape {
     }
 
     String row(List<String> cells) {
-        return object(names, cells);
+        return object(fields, cells);
     }
 
     String key(List<String> keyCells) {

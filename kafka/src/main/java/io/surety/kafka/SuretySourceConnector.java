@@ -104,6 +104,10 @@ public final class SuretySourceConnector extends SourceConnector {
                             && offset.get(SuretySourceTask.FROM) instanceof Number)) {
                 throw new ConnectException("a partition is {\"task\": NAME}, and its offset {\"from\": WINDOW_END}");
             }
+            if (offset != null && Settings.byRow(given) && !offset.containsKey(SuretySourceTask.BASE)) {
+                throw new ConnectException(
+                        "records by row cannot skip results, since rows that went meanwhile would stay: empty the topic and delete the offsets");
+            }
         });
         return true;
     }

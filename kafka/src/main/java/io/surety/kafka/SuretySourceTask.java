@@ -33,6 +33,12 @@ public final class SuretySourceTask extends SourceTask {
     /** See {@link Layout#base}. */
     static final String BASE = "base";
 
+    private static final String BASE_DIGEST = "base_digest";
+    private static final String TOPIC = "topic";
+
+    /** After so many results that leave the topic empty, it looks for the end of their run. */
+    private static final int IDLE_RESULTS = 100;
+
     private static final long POLL_MS = 500;
 
     private final BlockingQueue<List<SourceRecord>> ready = new ArrayBlockingQueue<>(1);
@@ -42,6 +48,8 @@ public final class SuretySourceTask extends SourceTask {
     private volatile boolean byRow;
     /** Results before it are only read again, for the layout. Used by the reader. */
     private long firstUnwritten = Long.MIN_VALUE;
+    /** The base as it was when the topic got it, if the offset says. */
+    private Layout.@Nullable Base written;
 
     @Override
     public String version() {
@@ -53,13 +61,19 @@ public final class SuretySourceTask extends SourceTask {
         Settings settings = new Settings(Settings.ofSource(), given);
         ClusterApi cluster = settings.cluster();
         Map<String, Object> offset = context.offsetStorageReader().offset(Map.of(TASK, settings.task()));
-        Long from = offset == null
+        Long next = offset == null
                 ? settings.from()
                 : Long.valueOf(((Number) Objects.requireNonNull(offset.get(FROM))).longValue());
-        taskId = offset != null && offset.get(TASK_ID) instanceof String id ? id : null;
-        Long base = (settings.byRow() && offset != null && offset.get(BASE) instanceof Number slide)
-                ? Long.valueOf(slide.longValue())
-                : null;
+        Map<String, Object> stored = Objects.requireNonNullElse(offset, Map.of());
+        taskId = stored.get(TASK_ID) instanceof String id ? id : null;
+        Long base =
+                (settings.byRow() && stored.get(BASE) instanceof Number slide) ? Long.valueOf(slide.longValue()) : null;
+        // A new topic has none of the base's rows.
+        boolean sameTopic = stored.getOrDefault(TOPIC, settings.topic()).equals(settings.topic());
+        Long from = (sameTopic || base == null) ? next : base;
+        if (sameTopic && base != null && stored.get(BASE_DIGEST) instanceof String digest) {
+            written = new Layout.Base(base, digest);
+        }
         byRow = settings.byRow();
         reader = Thread.ofPlatform()
                 .daemon()
@@ -77,7 +91,11 @@ public final class SuretySourceTask extends SourceTask {
         }
         TransactionContext transactions = context.transactionContext();
         if (records != null && transactions != null) {
-            transactions.commitTransaction();
+            if (Objects.equals(records.getFirst().sourceOffset().get(FROM), Long.MIN_VALUE)) {
+                transactions.abortTransaction();
+            } else {
+                transactions.commitTransaction();
+            }
         }
         return records;
     }
@@ -108,30 +126,75 @@ public final class SuretySourceTask extends SourceTask {
             firstUnwritten = Objects.requireNonNullElse(first, Long.MIN_VALUE);
             Long from = base == null ? first : base;
             while (true) {
-                from = followUntilTheQueryFails(settings, cluster, layout, from) + 1;
+                from = follow(settings, cluster, layout, from);
             }
         } catch (InterruptedException _) {
             // The task was stopped.
         }
     }
 
-    /** Returns the window_end at which it did, which gets a record too, so that no slide is silently missing. */
-    private long followUntilTheQueryFails(Settings settings, ClusterApi cluster, Layout layout, @Nullable Long from)
+    /** Returns where to go on. A slide at which the query fails gets a record too, so that none is silently missing. */
+    private long follow(Settings settings, ClusterApi cluster, Layout layout, @Nullable Long from)
             throws InterruptedException {
-        Results.Builder query = Results.of(cluster.urls(), cluster.credentials(), settings.task())
-                .rows(settings.rows())
-                .giveUpAfter(Settings.NEVER);
+        Results.Builder query = query(settings, cluster).rows(settings.rows());
         Optional.ofNullable(from).ifPresent(query::from);
-        Optional.ofNullable(taskId).ifPresent(query::taskId);
         try (Results results = query.open()) {
+            if (from == null && context.transactionContext() != null && results.startsAtFirst()) {
+                taskId = results.taskId().orElseThrow();
+                storeStart(settings);
+            }
+            int idle = 0;
             while (true) {
                 Results.Line line = next(results);
                 offer(settings, layout, line.windowEnd(), () -> layout.of(line));
+                idle = layout.isIdle() ? idle + 1 : 0;
+                if (idle == IDLE_RESULTS) {
+                    return endOfEmptyRun(settings, cluster, line.windowEnd());
+                }
             }
         } catch (SuretyException e) {
             long windowEnd = FailedSlide.windowEndOf(e).orElseThrow(() -> e);
             offer(settings, layout, windowEnd, () -> layout.ofFailure(windowEnd, e));
-            return windowEnd;
+            return windowEnd + 1;
+        }
+    }
+
+    private Results.Builder query(Settings settings, ClusterApi cluster) {
+        Results.Builder query = Results.of(cluster.urls(), cluster.credentials(), settings.task())
+                .giveUpAfter(Settings.NEVER);
+        Optional.ofNullable(taskId).ifPresent(query::taskId);
+        return query;
+    }
+
+    /**
+     * Or a restart would begin at a later "newest" result. Connect stores an offset only for a record, but does so even if
+     * its transaction is aborted, as {@link #poll} asks for this one.
+     */
+    private void storeStart(Settings settings) throws InterruptedException {
+        ready.put(List.of(new SourceRecord(
+                Map.of(TASK, settings.task()),
+                offset(settings, null, Long.MIN_VALUE),
+                settings.topic(),
+                Schema.STRING_SCHEMA,
+                settings.task(),
+                null,
+                null)));
+    }
+
+    /** The next result that is not empty, or else the newest. */
+    private long endOfEmptyRun(Settings settings, ClusterApi cluster, long reached) throws InterruptedException {
+        long newest = firstOf(query(settings, cluster), reached);
+        return newest <= reached
+                ? reached
+                : firstOf(
+                        query(settings, cluster).from(reached + 1).until(newest).skipEmpty(), newest);
+    }
+
+    private static long firstOf(Results.Builder query, long otherwise) throws InterruptedException {
+        try (Results results = query.rows(Results.RowMode.NONE).open()) {
+            return results.next().map(Results.Line::windowEnd).orElse(otherwise);
+        } catch (SuretyException e) {
+            return FailedSlide.windowEndOf(e).orElseThrow(() -> e);
         }
     }
 
@@ -146,12 +209,18 @@ public final class SuretySourceTask extends SourceTask {
     private void offer(Settings settings, Layout layout, long windowEnd, Supplier<List<Layout.Item>> result)
             throws InterruptedException {
         // Without transactions, a result that was cut short must be written again.
-        Map<String, Object> begun = offset(layout.base(), windowEnd);
+        Map<String, Object> begun = offset(settings, layout.base(), windowEnd);
         List<Layout.Item> items = result.get();
+        Layout.Base base = layout.base();
+        if (written != null && base != null && base.windowEnd() == written.windowEnd() && !base.equals(written)) {
+            throw new ConnectException("the result at " + base.windowEnd()
+                    + " is not the one that the topic got, as after going back to copied"
+                    + " directories. To go on, empty the topic and reset the connector's offset.");
+        }
         if (windowEnd < firstUnwritten || items.isEmpty()) {
             return;
         }
-        Map<String, Object> ended = offset(layout.base(), windowEnd + 1);
+        Map<String, Object> ended = offset(settings, base, windowEnd + 1);
         Map<String, String> partition = Map.of(TASK, settings.task());
         String topic = settings.topic();
         List<SourceRecord> records = new ArrayList<>(items.size());
@@ -168,8 +237,20 @@ public final class SuretySourceTask extends SourceTask {
         ready.put(records);
     }
 
-    private Map<String, Object> offset(@Nullable Long base, long from) {
+    private Map<String, Object> offset(Settings settings, Layout.@Nullable Base base, long from) {
         String id = Objects.requireNonNull(taskId);
-        return base == null ? Map.of(FROM, from, TASK_ID, id) : Map.of(FROM, from, TASK_ID, id, BASE, base);
+        return base == null
+                ? Map.of(FROM, from, TASK_ID, id)
+                : Map.of(
+                        FROM,
+                        from,
+                        TASK_ID,
+                        id,
+                        BASE,
+                        base.windowEnd(),
+                        BASE_DIGEST,
+                        base.digest(),
+                        TOPIC,
+                        settings.topic());
     }
 }

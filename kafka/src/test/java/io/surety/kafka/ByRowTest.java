@@ -36,6 +36,7 @@ class ByRowTest {
 
     private HttpServer node;
     private volatile String keyColumn = "1";
+    private String topicName = "out";
     private volatile int oldest;
     private volatile List<Result> results = List.of(
             complete(Map.of(1, 10, 2, 20, 3, 30, 4, 40, 5, 50)),
@@ -104,6 +105,42 @@ class ByRowTest {
     }
 
     @Test
+    void aNewTopicGetsEveryRow() throws InterruptedException {
+        Map<String, Object> offset = new HashMap<>(run(null).get(4).sourceOffset());
+        topicName = "another";
+        assertThat(changes(run(offset))).startsWith("1=10", "2=20", "3=30", "4=40", "5=50");
+    }
+
+    @Test
+    void aResultThatWasComputedAgainAndDiffersIsNotTakenForTheTopic() throws InterruptedException {
+        Map<String, Object> offset = new HashMap<>(run(null).get(4).sourceOffset());
+        results = List.of(complete(Map.of(1, 10)), LAST);
+        assertThatThrownBy(() -> run(offset)).hasMessageContaining("not the one that the topic got");
+    }
+
+    @Test
+    void anOffsetCannotBeSetPastResults() {
+        assertThatThrownBy(() -> new SuretySourceConnector()
+                        .alterOffsets(settings(), Map.of(Map.of("task", "t"), Map.of("from", 5))))
+                .hasMessageContaining("empty the topic");
+    }
+
+    @Test
+    void columnsOfOneNameGetFieldsOfTheirOwn() {
+        RowShape shape = new RowShape(List.of("\"n\"", "\"n\"", "\"n_2\""), List.of(0));
+        assertThat(shape.row(List.of("1", "2", "3"))).isEqualTo("{\"n\":1,\"n_3\":2,\"n_2\":3}");
+    }
+
+    @Test
+    void aLongRunOfEmptyResultsIsPassedInAStep() throws InterruptedException {
+        results = Stream.concat(
+                        Collections.nCopies(5000, complete(Map.of())).stream(),
+                        Stream.of(complete(Map.of(2, 20)), LAST))
+                .toList();
+        assertThat(changes(run(null))).hasSizeLessThan(20).endsWith("2=20", "1=12", "9=90", "2=");
+    }
+
+    @Test
     void aTaskMustSelectItsKey() {
         keyColumn = "null";
         assertThatThrownBy(() -> run(null)).hasMessageContaining("does not select home");
@@ -131,7 +168,7 @@ class ByRowTest {
                 "surety.from", "0",
                 "surety.records", "rows",
                 "exactly.once.support", "requested",
-                "topic", "out");
+                "topic", topicName);
     }
 
     private List<SourceRecord> run(Map<String, Object> offset) throws InterruptedException {
@@ -161,7 +198,7 @@ class ByRowTest {
 
     private void serve(HttpExchange exchange) throws IOException {
         String query = exchange.getRequestURI().getQuery();
-        int from = query == null ? oldest : Integer.parseInt(query.replaceAll(".*from=", ""));
+        int from = query == null ? oldest : startOf(query);
         String body = query == null
                 ? "{\"columns\":[\"load\",\"home\"],\"key\":[{\"name\":\"home\",\"column\":" + keyColumn + "}]}"
                 : linesFrom(from);
@@ -169,6 +206,16 @@ class ByRowTest {
             exchange.sendResponseHeaders(from < oldest ? 410 : 200, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
+    }
+
+    private int startOf(String query) {
+        int from = query.contains("from=")
+                ? Integer.parseInt(query.replaceAll(".*from=(\\d+).*", "$1"))
+                : results.size() - 1;
+        while (query.contains("empty=skip") && results.get(from).equals(complete(Map.of()))) {
+            from++;
+        }
+        return from;
     }
 
     private String linesFrom(int from) {
