@@ -34,6 +34,12 @@
       <artifactId>joda-time</artifactId>
       <version>2.15.1</version>
     </dependency>
+    <!-- For webhooks. The JDK's client tries only one of a host's addresses, and copies a body that it sends. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.5</version>
+    </dependency>
     <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>

@@ -52,8 +52,10 @@ public final class WebhookEdits {
                     task.resultThrough(draft.markOf(FeedId.results(task.id())).safe()));
         }
         Webhooks.Cursor start = Webhooks.Cursor.before(first == null ? ResultQuery.FIRST : first);
+        // It stays with its node, which ends the old deliveries before it begins the new.
         draft.put(new WebhookEntry(
-                new Webhooks.Duty(draft.newId(), wanted, task.id(), task.plan().slideSeconds(), start), ""));
+                new Webhooks.Duty(draft.newId(), wanted, task.id(), task.plan().slideSeconds(), start),
+                before == null ? "" : before.node()));
         draft.record((before == null ? "added" : "changed") + " webhook " + wanted.name(), "requested");
         return new Applied.Change(wanted.name(), before == null ? "created" : "updated", first);
     }

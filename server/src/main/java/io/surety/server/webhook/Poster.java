@@ -1,78 +1,114 @@
 package io.surety.server.webhook;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.NoRouteToHostException;
+import java.net.ProxySelector;
+import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.hc.client5.http.ConnectTimeoutException;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.io.entity.InputStreamEntity;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.ssl.SSLContexts;
 
 /** Makes one webhook's requests, one at a time, on a connection that it keeps. */
 final class Poster implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
+            .setConnectTimeout(10, TimeUnit.SECONDS)
+            .setValidateAfterInactivity(0, TimeUnit.SECONDS)
+            .build();
 
     private final Receiver receiver;
-    private final HttpClient http;
+    private final CloseableHttpClient http;
 
     Poster(Receiver receiver) throws Undelivered {
         this.receiver = receiver;
-        HttpClient.Builder client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NEVER)
-                .connectTimeout(CONNECT_TIMEOUT);
-        if (!receiver.authorities().isEmpty()) {
-            client.sslContext(trusting(receiver.authorities()));
-        }
-        this.http = client.build();
+        SSLContext tls =
+                receiver.authorities().isEmpty() ? SSLContexts.createSystemDefault() : trusting(receiver.authorities());
+        this.http = HttpClients.custom()
+                .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
+                        .setDefaultConnectionConfig(CONNECTIONS)
+                        .setTlsSocketStrategy(new DefaultClientTlsStrategy(tls))
+                        .build())
+                .setProxySelector(ProxySelector.getDefault())
+                .setDefaultRequestConfig(RequestConfig.custom()
+                        .setProtocolUpgradeEnabled(false)
+                        .setAuthenticationEnabled(false)
+                        .build())
+                .disableRedirectHandling()
+                .disableAutomaticRetries()
+                .disableCookieManagement()
+                .disableContentCompression()
+                .build();
     }
 
     Receiver receiver() {
         return receiver;
     }
 
-    /** A request's own time-out would end at the reply's headers, so this one covers the whole exchange. */
-    void post(String id, HttpRequest.BodyPublisher body, Duration timeout) throws Undelivered, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(receiver.request(), (_, _) -> true)
-                .setHeader("Webhook-Id", id)
-                .POST(body)
-                .build();
-        CompletableFuture<HttpResponse<Void>> reply = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    /**
+     * An interrupt does not end it, so that a webhook's next sender can wait for the answer.
+     *
+     * @param timeout for the whole exchange
+     * @param dropped completes if the body must be let go at once
+     */
+    void post(String id, InputStream body, long length, Duration timeout, CompletableFuture<?> dropped)
+            throws Undelivered {
+        HttpPost request = new HttpPost(receiver.request().uri().toASCIIString());
+        receiver.request().headers().map().forEach((name, values) -> request.setHeader(name, values.getFirst()));
+        request.setHeader("Webhook-Id", id);
+        request.setEntity(new InputStreamEntity(body, length, null));
+        CompletableFuture<Boolean> late =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = CompletableFuture.anyOf(late, dropped).thenRunAsync(request::cancel, Thread::startVirtualThread);
         try {
-            int status = reply.get(timeout.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+            int status = http.execute(request, ClassicHttpResponse::getCode);
             if (status / 100 != 2) {
                 throw new Undelivered("the receiver answered " + status
                         + (status / 100 == 3 ? ", and redirects are not followed" : ""));
             }
-        } catch (TimeoutException _) {
-            throw new Undelivered("the receiver did not answer in " + timeout.toSeconds() + " s");
-        } catch (ExecutionException e) {
+        } catch (IOException | IllegalStateException e) {
+            if (dropped.isDone()) {
+                throw new Undelivered("the receiver is slow, and the node needs the heap that its delivery takes");
+            } else if (late.isDone()) {
+                throw new Undelivered("the receiver did not answer in " + timeout.toSeconds() + " s");
+            }
             throw new Undelivered(
-                    switch (e.getCause()) {
-                        case ConnectException _, HttpConnectTimeoutException _ -> "the receiver cannot be reached";
+                    switch (e) {
+                        case ConnectException _,
+                                ConnectTimeoutException _,
+                                NoRouteToHostException _,
+                                UnknownHostException _ -> "the receiver cannot be reached";
                         case SSLException _ ->
                             "TLS with the receiver failed: its certificate must be trusted, and name its host";
-                        case null, default -> "the receiver closed the connection, or did not answer in HTTP";
+                        default -> "the receiver closed the connection, or did not answer in HTTP";
                     });
         } finally {
-            reply.cancel(true);
+            late.cancel(false);
         }
     }
 
     @Override
     public void close() {
-        http.shutdownNow();
+        http.close(CloseMode.IMMEDIATE);
     }
 
     private static SSLContext trusting(List<Certificate> authorities) throws Undelivered {

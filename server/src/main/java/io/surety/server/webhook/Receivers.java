@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -106,6 +107,10 @@ public record Receivers(@Nullable Path file) {
         if (!headers.isMissingNode()
                 && !(headers.isObject() && headers.valueStream().allMatch(JsonNode::isString))) {
             throw new Undelivered("headers must map names to text");
+        }
+        if (!headers.valueStream()
+                .allMatch(value -> StandardCharsets.US_ASCII.newEncoder().canEncode(value.asString()))) {
+            throw new Undelivered("a header's value must be ASCII: encode other letters as the receiver expects them");
         }
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .header("Content-Type", "application/json")

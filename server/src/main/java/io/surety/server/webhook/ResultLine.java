@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * One result's JSON, where it lies among a subscription's bytes.
  *
- * @param standing what of its label a receiver is told of even if no row changes
+ * @param standing what of its label and globals a receiver is told of even if no row changes
  * @param namesRows whether it has a row, or a removed key
  */
 record ResultLine(byte[] bytes, int start, int end, long windowEnd, String standing, boolean namesRows) {
@@ -38,7 +38,7 @@ record ResultLine(byte[] bytes, int start, int end, long windowEnd, String stand
 
     private static ResultLine read(byte[] lines, int start, int end) {
         long windowEnd = 0;
-        String standing = "";
+        StringBuilder standing = new StringBuilder();
         boolean namesRows = false;
         try (JsonParser parser = Json.MAPPER.createParser(lines, start, end - start)) {
             parser.nextToken();
@@ -47,13 +47,24 @@ record ResultLine(byte[] bytes, int start, int end, long windowEnd, String stand
                     case "window_end" -> windowEnd = parser.getLongValue();
                     case "quality" -> {
                         JsonNode label = parser.readValueAsTree();
-                        standing = label.path("level") + " " + label.path("complete");
+                        standing.append(label.path("level"))
+                                .append(label.path("complete"))
+                                .append(label.path("gap"));
+                    }
+                    case "globals" -> {
+                        // As text, since a parser would round long decimals.
+                        while (parser.nextValue() != JsonToken.END_OBJECT) {
+                            standing.append(parser.currentToken())
+                                    .append(parser.getStringLength())
+                                    .append(' ')
+                                    .append(parser.getString());
+                        }
                     }
                     case "rows", "removed" -> namesRows = parser.nextToken() != JsonToken.END_ARRAY;
                     default -> parser.skipChildren();
                 }
             }
         }
-        return new ResultLine(lines, start, end, windowEnd, standing, namesRows);
+        return new ResultLine(lines, start, end, windowEnd, standing.toString(), namesRows);
     }
 }

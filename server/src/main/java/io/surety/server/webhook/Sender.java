@@ -10,10 +10,14 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,16 +81,15 @@ final class Sender implements Runnable {
             long next = from;
             while (true) {
                 next = reading.untilTheQueryFails(next) + 1;
-                // Each failing slide takes a subscription, and each of those a commit.
-                Thread.sleep(pace.firstPause().dividedBy(4));
             }
         } catch (ResultsGoneException gone) {
             from = Math.max(from, gone.oldest() + headStart);
             headStart = 2 * headStart + 1;
         } catch (SuretyException e) {
             pauseAfter(UNREADABLE + e.detail());
-        } catch (Undelivered _) {
-            // It has been noted, and waited for.
+        } catch (Undelivered e) {
+            // Only here, where its lines have been let go.
+            pauseAfter(String.valueOf(e.getMessage()));
         } catch (RuntimeException defect) {
             LOG.error("webhook {} met a bug", duty.definition().name(), defect);
             pauseAfter("a bug, which its node has logged");
@@ -157,20 +160,27 @@ final class Sender implements Runnable {
             throws InterruptedException, Undelivered {
         String name = duty.definition().name();
         String id = Long.toHexString(ScopedId.of(gateway.clusterId(), duty.id())) + "-" + line.windowEnd();
-        String opening = "{\"id\":\"" + id + "\",\"webhook\":\"" + name + "\",\"whole\":" + whole
-                + (missed == null ? "" : ",\"missed\":" + Json.MAPPER.writeValueAsString(missed)) + ",";
-        var body = BodyPublishers.concat(
-                BodyPublishers.ofString(opening),
-                BodyPublishers.ofByteArray(line.bytes(), line.start() + 1, line.end() - line.start() - 1));
+        byte[] opening = ("{\"id\":\"" + id + "\",\"webhook\":\"" + name + "\",\"cluster\":\""
+                        + Long.toHexString(gateway.clusterId())
+                        + "\",\"generation\":" + duty.id() + ",\"whole\":" + whole
+                        + (missed == null ? "" : ",\"missed\":" + Json.MAPPER.writeValueAsString(missed)) + ",")
+                .getBytes(StandardCharsets.UTF_8);
+        int rest = line.end() - line.start() - 1;
         while (true) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            var body = new SequenceInputStream(
+                    new ByteArrayInputStream(opening), new ByteArrayInputStream(line.bytes(), line.start() + 1, rest));
             try {
-                poster().post(id, body, pace.reply());
+                poster().post(id, body, (long) opening.length + rest, pace.reply(), source.dropped());
                 break;
             } catch (Undelivered e) {
-                pauseAfter(String.valueOf(e.getMessage()));
-                if (failures >= MOST_FAILURES || source.dropped().isDone()) {
+                note(e.getMessage());
+                if (failures + 1 >= MOST_FAILURES || isDroppedInPause(source)) {
                     throw e;
                 }
+                failures++;
             }
         }
         if (missed != null) {
@@ -179,6 +189,15 @@ final class Sender implements Runnable {
                     name,
                     missed.first(),
                     missed.last());
+        }
+    }
+
+    private boolean isDroppedInPause(Subscription source) throws InterruptedException {
+        try {
+            source.dropped().get(pace.firstPause().toMillis() << failures, TimeUnit.MILLISECONDS);
+            return true;
+        } catch (TimeoutException | ExecutionException _) {
+            return false;
         }
     }
 

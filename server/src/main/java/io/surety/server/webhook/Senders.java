@@ -17,6 +17,9 @@ public final class Senders implements AutoCloseable {
     private final Pace pace;
     private final Thread thread = Thread.ofPlatform().daemon().name("webhooks").unstarted(this::run);
     private final Map<Long, Running> running = new HashMap<>();
+    /** Those that were stopped, and may still await an answer. */
+    private final List<Thread> ending = new ArrayList<>();
+
     private long committedNs = System.nanoTime();
 
     public Senders(Gateway gateway, Receivers receivers) {
@@ -42,8 +45,7 @@ public final class Senders implements AutoCloseable {
         try {
             while (true) {
                 Thread.sleep(pace.look());
-                List<Webhooks.Duty> duties = duties();
-                keepTo(duties);
+                List<Webhooks.Duty> duties = keepTo(duties());
                 if (System.nanoTime() - committedNs >= pace.commit().toNanos()) {
                     commit(duties);
                 }
@@ -62,24 +64,30 @@ public final class Senders implements AutoCloseable {
         }
     }
 
-    private void keepTo(List<Webhooks.Duty> duties) {
+    /** Returns those that run. A changed webhook waits until its last old delivery is answered, which could otherwise come second. */
+    private List<Webhooks.Duty> keepTo(List<Webhooks.Duty> duties) {
         for (long id : List.copyOf(running.keySet())) {
             if (duties.stream().noneMatch(duty -> duty.id() == id)) {
                 stop(id);
             }
         }
-        duties.forEach(this::runningOf);
+        ending.removeIf(old -> !old.isAlive());
+        List<Webhooks.Duty> free = duties.stream()
+                .filter(duty -> ending.stream().noneMatch(old -> old.getName().equals(threadName(duty))))
+                .toList();
+        free.forEach(this::runningOf);
+        return free;
+    }
+
+    private static String threadName(Webhooks.Duty duty) {
+        return "webhook-" + duty.definition().name();
     }
 
     private Running runningOf(Webhooks.Duty duty) {
         return running.computeIfAbsent(duty.id(), _ -> {
             Sender sender = new Sender(gateway, receivers, pace, duty);
             return new Running(
-                    sender,
-                    Thread.ofPlatform()
-                            .daemon()
-                            .name("webhook-" + duty.definition().name())
-                            .start(sender));
+                    sender, Thread.ofPlatform().daemon().name(threadName(duty)).start(sender));
         });
     }
 
@@ -87,6 +95,7 @@ public final class Senders implements AutoCloseable {
         Running ended = running.remove(id);
         if (ended != null) {
             ended.thread().interrupt();
+            ending.add(ended.thread());
         }
     }
 

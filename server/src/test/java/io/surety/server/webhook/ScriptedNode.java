@@ -18,12 +18,15 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
-/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, W is incomplete, and F fails. */
+/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, and F fails. */
 final class ScriptedNode implements Webhooks {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
+    final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
     private final String script;
+    private final Semaphore looks = new Semaphore(0);
     private final int oldest;
     private volatile Duty duty;
 
@@ -54,12 +57,20 @@ final class ScriptedNode implements Webhooks {
         return report.cursor();
     }
 
+    /** Returns once its senders have looked at the changed webhook many times. */
+    void change() throws InterruptedException {
+        duty = new Duty(3, duty.definition(), 1, 1, Cursor.before(0));
+        looks.drainPermits();
+        looks.acquire(100);
+    }
+
     Cursor awaitEnd() throws InterruptedException {
         return awaitReport(report -> report.cursor().owedFrom() == script.length());
     }
 
     @Override
     public CompletableFuture<List<Duty>> duties() {
+        looks.release();
         return completedFuture(List.of(duty));
     }
 
@@ -87,6 +98,11 @@ final class ScriptedNode implements Webhooks {
                     }
 
                     @Override
+                    public CompletableFuture<Boolean> dropped() {
+                        return dropped;
+                    }
+
+                    @Override
                     public void close() {}
                 });
     }
@@ -96,9 +112,10 @@ final class ScriptedNode implements Webhooks {
         return kind == 'F'
                 ? failedFuture(
                         new SuretyException(ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd))
-                : completedFuture("""
-                        {"window_end":%d,"quality":{"complete":%b},"globals":{"rows":1},"rows":%s,"removed":[]}
-                        """.formatted(windowEnd, kind != 'W', kind == 'C' ? "[[1]]" : "[]")
-                        .getBytes(UTF_8));
+                : completedFuture(
+                        """
+                        {"window_end":%d,"quality":{"complete":%b},"globals":{"rows":%d},"rows":%s,"removed":[]}
+                        """.formatted(windowEnd, kind != 'W', kind == 'G' ? 2 : 1, kind == 'C' ? "[[1]]" : "[]")
+                                .getBytes(UTF_8));
     }
 }

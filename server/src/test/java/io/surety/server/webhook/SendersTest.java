@@ -15,10 +15,13 @@ import io.surety.api.Webhooks.Missed;
 import io.surety.api.Webhooks.Report;
 import io.surety.query.Json;
 import io.surety.server.access.ClusterSecrets;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.http.HttpRequest;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,8 +31,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -119,6 +126,59 @@ class SendersTest {
     }
 
     @Test
+    void aChangeOfGlobalsIsSent() throws InterruptedException {
+        run("QQGGQC", 0, Cursor.before(0)).awaitEnd();
+        assertThat(deliveries()).containsExactly("0 whole", "2", "4", "5");
+    }
+
+    @Test
+    void aChangedWebhookWaitsForTheAnswerToItsLastOldDelivery() throws Exception {
+        BlockingQueue<HttpExchange> held = new LinkedBlockingQueue<>();
+        server.createContext("/hook", held::add);
+        ScriptedNode node = run("C", 0, Cursor.before(0));
+        HttpExchange old = held.take();
+        node.change();
+        assertThat(held).isEmpty();
+        receive(old);
+        receive(held.take());
+        assertThat(received).extracting(body -> body.path("generation").asInt()).containsExactly(2, 3);
+    }
+
+    @Test
+    void aDeliveryIsLetGoWhenTheNodeNeedsItsHeap() throws InterruptedException {
+        BlockingQueue<HttpExchange> held = new LinkedBlockingQueue<>();
+        server.createContext("/hook", held::add);
+        ScriptedNode node = run("C", 0, Cursor.before(0));
+        held.take();
+        node.dropped.complete(true);
+        assertThat(node.awaitReport(report -> report.cursor().cause() != null).cause())
+                .contains("needs the heap");
+    }
+
+    /** The receiver answers once on each connection, and leaves it open. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HTTP/1.0 200 OK\r\nContent-Length: 0",
+                "HTTP/1.1 204 No Content\r\nConnection: close\r\nContent-Length: 4"
+            })
+    void aReplyEndsWhereHttpSaysItDoes(String reply) throws Exception {
+        try (ServerSocket plain = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            plain.setSoTimeout(60_000);
+            declare("{url: 'http://127.0.0.1:" + plain.getLocalPort() + "/'}");
+            ScriptedNode node = run("CC", 0, Cursor.before(0));
+            byte[] bytes = (reply + "\r\n\r\n").getBytes(StandardCharsets.UTF_8);
+            try (Socket first = plain.accept()) {
+                first.getOutputStream().write(bytes);
+                try (Socket second = plain.accept()) {
+                    second.getOutputStream().write(bytes);
+                    assertThat(node.awaitEnd()).isEqualTo(after(1));
+                }
+            }
+        }
+    }
+
+    @Test
     void aReplyThatNeverEndsTimesOut() {
         server.createContext("/hook", exchange -> exchange.sendResponseHeaders(200, 0));
         assertThatThrownBy(() -> post(Duration.ofMillis(200))).hasMessageContaining("did not answer in");
@@ -148,6 +208,7 @@ class SendersTest {
             {url: "https://HERE/s3cret x"}                      | must be escaped
             {url: "https://HERE/s3cret", header: x}             | its fields are
             {url: "https://HERE/", headers: {A: "s3cret\\nB"}}  | malformed
+            {url: "https://HERE/", headers: {A: "s3creté"}}     | ASCII
             {url: "https://HERE/", headers: [s3cret]}           | names to text
             {url: "https://HERE/", ca: s3cret}                  | PEM
             {url: "https://HERE/s3cret                          | not valid YAML
@@ -177,7 +238,7 @@ class SendersTest {
 
     private void post(Duration timeout) throws Undelivered, InterruptedException {
         try (Poster poster = new Poster(receivers.find("pager"))) {
-            poster.post("id", HttpRequest.BodyPublishers.ofString("{}"), timeout);
+            poster.post("id", new ByteArrayInputStream(new byte[] {'{', '}'}), 2, timeout, new CompletableFuture<>());
         }
     }
 
