@@ -10,6 +10,6 @@
 
 Sending a line of messages in one batch would be faster. But a batch can straddle a second, or be split, and then its first part alone can be late. That was not built.
 
-**Cost.** Two commits in turn for each message of one key, so a queued one skips the 30 ms between batches. The rate was not measured. A message that waited can now be dated after another client's later one.
+**Cost.** Two commits in turn for each message of one key, so a queued one skips the 30 ms between batches. One client sent 99 to 193 a second for one key, in four rounds of 300 as three nodes warmed up on four cores. A message that waited can now be dated after another client's later one.
 
 **Tests.** In `MqttSessionsTest`, `aKeysReadingsGetRisingTimesWhateverKeysShareTheirMessages` and `aResendThatMissedItsSecondStaysBeforeTheNextChange` failed before. `SessionMachineTest.whatTheFirstFormatStoredKeepsItsTimes` replays bytes of 0.3.0 by their own rule.

@@ -10,6 +10,8 @@
 
 The first try took that empty read for a sign of life, so no keep-alive ever ran out. `MqttFleetTest` caught it.
 
+**Not explained.** One run of the first script then counted 459 of the 460 readings at QoS 0, on overloaded cores, and kept none.
+
 **Cost.** For 2 s after a stall, a persistent client that has only just connected cannot connect again at that node. A stall of under half a second, or a delay in the network, is not seen.
 
 **Tests.** In `MqttSessionsTest`, `aConnectThatWaitedOutAPauseYieldsToALaterOne`, `aMessageThatWaitedUntilItsSessionWasForgottenIsNotSaved` and `aClientThatSeemsSilentIsStillRead` failed before.
