@@ -217,7 +217,7 @@ final class Handover {
                                         == Objects.requireNonNull(entry.parent())
                                                 .origin(),
                                 true,
-                                entry.after()));
+                                /* through= */ entry.after()));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();
