@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +50,11 @@ public record Identity(
     }
 
     public static Identity founding(
-            long clusterId, boolean singleMachine, List<NodeAddress> founders, Redundancy redundancy) {
+            long clusterId, boolean singleMachine, List<NodeAddress> nodes, Redundancy redundancy) {
+        List<NodeAddress> founders = zoneByZone(nodes);
         List<String> controllers = firstControllers(founders, redundancy);
         return new Identity(
-                clusterId, singleMachine, founders, redundancy, founders, controllers, 0, List.of(), List.of());
+                clusterId, singleMachine, founders, redundancy, nodes, controllers, 0, List.of(), List.of());
     }
 
     public List<String> foundingControllers() {
@@ -177,6 +179,15 @@ public record Identity(
 
     private static Set<String> idsOf(List<NodeAddress> members) {
         return members.stream().map(NodeAddress::id).collect(Collectors.toSet());
+    }
+
+    /** One of each zone in turn, since the first founders are the first control nodes. */
+    private static List<NodeAddress> zoneByZone(List<NodeAddress> nodes) {
+        Map<String, List<NodeAddress>> byZone = nodes.stream().collect(Collectors.groupingBy(NodeAddress::zone));
+        return nodes.stream()
+                .sorted(Comparator.comparingInt(
+                        node -> byZone.getOrDefault(node.zone(), List.of()).indexOf(node)))
+                .toList();
     }
 
     private static List<String> firstControllers(List<NodeAddress> founders, Redundancy redundancy) {

@@ -131,6 +131,17 @@ class AccessTest {
     }
 
     @Test
+    void aSenderMayTakeATicketForItsReadings() throws Throwable {
+        assertThat(outcome(() -> takeTicket(Role.INGEST))).isEqualTo("ok");
+        assertThat(outcome(() -> takeTicket(Role.READ))).isEqualTo("forbidden");
+    }
+
+    private void takeTicket(Role role) throws IOException, InterruptedException {
+        assertThat(new ClusterApi(urls, as(role)).post("/v1/tickets", "text/plain", ""))
+                .contains("\"ticket\"");
+    }
+
+    @Test
     void aSenderThatHalfClosesItsTlsGetsItsVerdicts() throws IOException {
         assumeTrue(OpenSsl.isAvailable());
         CompletableFuture<Void> judging = new CompletableFuture<>();

@@ -9,6 +9,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.charset.Charset;
 
 /** The C library's calls that the JDK does not offer. */
@@ -60,8 +62,18 @@ final class Libc {
         }
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    /** Only Linux has, and needs, all of them. So one that is absent fails when it is called, and no sooner. */
+    static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+        return linker.defaultLookup()
+                .find(name)
+                .map(address -> linker.downcallHandle(address, descriptor, options))
+                .orElseGet(() -> failing(name, descriptor.toMethodType()));
+    }
+
+    private static MethodHandle failing(String name, MethodType type) {
+        MethodHandle thrower = MethodHandles.throwException(type.returnType(), UnsupportedOperationException.class)
+                .bindTo(new UnsupportedOperationException("this system has no " + name));
+        return MethodHandles.dropArguments(thrower, 0, type.parameterList());
     }
 }

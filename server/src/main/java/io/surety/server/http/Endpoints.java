@@ -106,7 +106,14 @@ public final class Endpoints {
                 // The page holds no data, and asks for the token itself.
                 open("/", _ -> DashboardFiles.get("index.html")),
                 open("/dashboard/NAME", request -> DashboardFiles.get(request.name())),
-                endpoint(POST, "/v1/tickets", new Tickets(gateway)::issue, "stream"),
+                // A ticket allows nothing by itself, and senders need one to make `future` final.
+                new Endpoint(
+                        POST,
+                        path("/v1/tickets"),
+                        Set.of(Role.INGEST),
+                        List.of("stream"),
+                        MAX_DOCUMENT_BYTES,
+                        new Tickets(gateway)::issue),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
