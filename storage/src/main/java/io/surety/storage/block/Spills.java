@@ -162,8 +162,8 @@ public final class Spills {
 
     /** Brings back all of a slide's pages from this replica's disk. */
     public void takeBackOwn(long slide) {
-        while (bySlide.get(slide) instanceof List<Stub> stubs) {
-            replaceNewestStub(slide, load(stubs.getLast()));
+        for (Stub stub : List.copyOf(bySlide.getOrDefault(slide, List.of())).reversed()) {
+            replaceNewestStub(slide, load(stub));
         }
     }
 
