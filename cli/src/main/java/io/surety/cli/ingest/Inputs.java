@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.Gzip;
 import io.surety.server.text.TextReader;
 import io.surety.server.text.TextSeries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -46,6 +48,9 @@ public final class Inputs implements Closeable {
     public void read(int file, Source source, TextSeries texts, Load load) throws IOException, InterruptedException {
         try (Pipe pipe = isLive(source) ? new Pipe(source.openRaw()) : null;
                 InputStream in = pipe != null ? Source.inflated(pipe) : open(source)) {
+            if (pipe == null) {
+                checkGzip(source);
+            }
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
                 pipe.passOn = () -> {
@@ -72,9 +77,23 @@ public final class Inputs implements Closeable {
 
     /** Not for one that is live. */
     public InputStream openAgain(Source source) throws IOException {
+        return Source.inflated(openRaw(source));
+    }
+
+    private InputStream openRaw(Source source) throws IOException {
         FileChannel copy = copies.get(source);
-        return Source.inflated(
-                copy == null ? source.openRaw() : new BoundedSeekableByteChannelInputStream(0, copy.size(), copy));
+        return copy == null ? source.openRaw() : new BoundedSeekableByteChannelInputStream(0, copy.size(), copy);
+    }
+
+    /** Its checksum comes last, and a row that was saved with a wrong value cannot be taken back. */
+    private void checkGzip(Source source) throws IOException {
+        try (InputStream raw = openRaw(source)) {
+            if (Gzip.beginsWith(raw.read(), raw.read())) {
+                try (InputStream in = openAgain(source)) {
+                    in.transferTo(OutputStream.nullOutputStream());
+                }
+            }
+        }
     }
 
     @Override

@@ -16,8 +16,10 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.Text;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
+import io.surety.server.text.TextSeries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -37,6 +39,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -714,6 +717,25 @@ class LoadTest {
         assertThatThrownBy(() -> source.columnsInPath("{plug}.txt")).hasMessageContaining("does not match");
         assertThatThrownBy(() -> new Source("plug_17.csv").columnsInPath("*{plug}.csv"))
                 .hasMessageContaining("where one ends");
+    }
+
+    @Test
+    void noRowOfAFileIsSentBeforeItsChecksumIsKnown() throws IOException, InterruptedException {
+        Path file = directory.resolve("in.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write((HEADER + (START + ",a,1\n").repeat(100_000)).getBytes(UTF_8));
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length - 6] ^= 1;
+        Source source = new Source(Files.write(file, bytes).toString());
+        stream.advanceClock(START * 1000);
+        try (Inputs inputs = new Inputs();
+                Load load = Load.direct(stream, new Report(SCHEMA, List.of("a"), null))) {
+            Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, false);
+            TextSeries series = new TextSeries(SCHEMA, List.of(text), OptionalLong::empty);
+            assertThatIOException().isThrownBy(() -> inputs.read(0, source, series, load));
+        }
+        assertThat(stream.saved).isEmpty();
     }
 
     @Test
