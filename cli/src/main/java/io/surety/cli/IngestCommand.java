@@ -102,12 +102,12 @@ final class IngestCommand implements Callable<Integer> {
                     sources.stream().map(Source::name).toList(),
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report;
+                    TableStamp stamp = writer.schema().ofTable() && !replay
+                            ? TableStamp.of(streamIn(Documents.status(api)), writer.schema(), sources)
+                            : null;
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
-                TableStamp stamp = writer.schema().ofTable() && !replay
-                        ? TableStamp.of(streamIn(Documents.status(api)), writer.schema(), sources)
-                        : null;
                 readAll(
                         sources,
                         load,
@@ -115,11 +115,8 @@ final class IngestCommand implements Callable<Integer> {
                         status.streams().stream()
                                 .anyMatch(each -> each.name().equals(stream)
                                         && each.clock().equals("wall")),
-                        stamp == null ? OptionalLong.empty() : OptionalLong.of(stamp.timeMs()));
+                        stamp);
                 load.finish();
-                if (stamp != null) {
-                    stamp.awaitPassing();
-                }
             } catch (SuretyException e) {
                 if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
                     System.err.println(
@@ -149,7 +146,8 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private void readAll(List<Source> sources, Load load, StreamSchema schema, boolean wallClock, OptionalLong stampMs)
+    private void readAll(
+            List<Source> sources, Load load, StreamSchema schema, boolean wallClock, @Nullable TableStamp stamp)
             throws IOException, InterruptedException {
         try (Inputs inputs = new Inputs()) {
             List<Text> texts = new ArrayList<>();
@@ -168,8 +166,11 @@ final class IngestCommand implements Callable<Integer> {
                     schema,
                     texts,
                     () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
-            stampMs.ifPresent(series::stampWith);
             for (int file = 0; file < sources.size(); file++) {
+                boolean live = inputs.isLive(sources.get(file));
+                if (stamp != null) {
+                    series.stampWith(() -> stamp.timeMs(live));
+                }
                 inputs.read(file, sources.get(file), series, load);
             }
         }

@@ -9,20 +9,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** The one time that a load gives to a table's rows that have none, so that they all take effect together. */
-public final class TableStamp {
+public final class TableStamp implements AutoCloseable {
     /** A slow load, into nodes that have just started. */
     private static final long BYTES_PER_MS = 1_500;
 
     private static final long START_MS = 1_000;
 
-    private final long timeMs;
-    private final long passesAtNanos;
+    private final LongSupplier clockMs;
+    private final long latenessMs;
+    private volatile long timeMs;
 
-    private TableStamp(long nowMs, long leadMs) {
-        timeMs = nowMs + leadMs;
-        passesAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leadMs);
+    TableStamp(LongSupplier clockMs, long leadMs, long latenessMs) {
+        this.clockMs = clockMs;
+        this.latenessMs = latenessMs;
+        timeMs = clockMs.getAsLong() + leadMs;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::awaitPassing));
     }
 
     /** The table's clock. Under the wall's it is put forward, within {@code ahead}, if the load may outlast the lateness. */
@@ -36,16 +41,39 @@ public final class TableStamp {
         for (Source source : sources) {
             loadMs += source.live() ? 0 : Files.size(Path.of(source.path())) / BYTES_PER_MS;
         }
-        long leadMs = table.clock().equals("wall") ? Math.clamp(loadMs - schema.latenessMs(), 0, schema.aheadMs()) : 0;
-        return new TableStamp(now.movePointRight(3).longValue(), leadMs);
+        long nowMs = now.movePointRight(3).longValue();
+        long nowNanos = System.nanoTime();
+        return table.clock().equals("wall")
+                ? new TableStamp(
+                        () -> nowMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nowNanos),
+                        Math.clamp(loadMs - schema.latenessMs(), 0, schema.aheadMs()),
+                        schema.latenessMs())
+                : new TableStamp(() -> nowMs, 0, schema.latenessMs());
     }
 
-    public long timeMs() {
+    /** A live row is a pipe's, which may come at any time and gets a new one rather than be late */
+    public long timeMs(boolean live) {
+        if (live && clockMs.getAsLong() - timeMs > latenessMs / 2) {
+            timeMs = clockMs.getAsLong();
+        }
         return timeMs;
     }
 
+    /** Waits for the time to pass, however the load has ended. */
+    @Override
+    public void close() {
+        awaitPassing();
+    }
+
     /** Until then, a later change would get an earlier time, and this load's rows would undo it. */
-    public void awaitPassing() throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(passesAtNanos - System.nanoTime());
+    private void awaitPassing() {
+        long leftMs = timeMs - clockMs.getAsLong();
+        if (leftMs > START_MS) {
+            System.err.println("Waiting " + Math.ceilDiv(leftMs, 1000)
+                    + " s for the saved rows to take effect. They would undo a change made before then.");
+        }
+        for (; leftMs > 0 && !Thread.currentThread().isInterrupted(); leftMs = timeMs - clockMs.getAsLong()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(leftMs));
+        }
     }
 }

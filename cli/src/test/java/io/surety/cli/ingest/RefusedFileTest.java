@@ -76,7 +76,7 @@ class RefusedFileTest {
     private String load(Format format, byte[] bytes) throws IOException {
         Text text = new Text(format, () -> new ByteArrayInputStream(bytes), 0, LoadTest.OPTIONS, false);
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
-        series.stampWith(7);
+        series.stampWith(() -> 7);
         Chunk chunk = series.open(0, text.content().open()).read(1000);
         ReadingBatch rows = chunk.readings();
         IntStream.range(0, rows.size()).forEach(row -> saved.add(shown(rows, row)));

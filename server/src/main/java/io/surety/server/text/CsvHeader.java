@@ -7,12 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
 /**
  * Which column each field fills.
  *
- * @param namedFields the fields up to the last one with a name, which every row must have
+ * @param namedFields the fields up to the last one that every row must have
  */
 record CsvHeader(int[] columnOfField, int namedFields) {
     /** In place of a column, for a field that is joined to the time's next one. */
@@ -66,12 +67,13 @@ record CsvHeader(int[] columnOfField, int namedFields) {
     }
 
     private static char separatorOfRow(String row, TextOptions options, RowBuilder rows) {
-        int needed = options.columns().size() - 1;
+        int fewest = Math.max(1, fieldsOfOldestSender(options.columns(), rows) - 1);
+        LongPredicate enough =
+                count -> count >= fewest && count < options.columns().size();
         for (char other : OTHER_SEPARATORS) {
             if (other != ' '
-                    && needed > 0
-                    && count(row, other) == needed
-                    && (count(row, ',') != needed || commasAreDecimal(row, other, options, rows))) {
+                    && enough.test(count(row, other))
+                    && (!enough.test(count(row, ',')) || commasAreDecimal(row, other, options, rows))) {
                 return other;
             }
         }
@@ -160,11 +162,20 @@ record CsvHeader(int[] columnOfField, int namedFields) {
             columnOfField[aside] = SET_ASIDE;
             rows.expectSetAside();
         }
-        int named = names.size();
+        int named = fromOption ? fieldsOfOldestSender(names, rows) : names.size();
         while (named > 1 && names.get(named - 1).isBlank()) {
             named--;
         }
         return new CsvHeader(columnOfField, named);
+    }
+
+    /** Without the last ones that fill appended columns. */
+    private static int fieldsOfOldestSender(List<String> names, RowBuilder rows) {
+        int count = names.size();
+        while (count > 1 && !rows.requires(rows.column(names.get(count - 1)))) {
+            count--;
+        }
+        return count;
     }
 
     private static String advice(List<String> names, int[] columnOfField, boolean fromOption) {

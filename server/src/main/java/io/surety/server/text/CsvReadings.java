@@ -39,7 +39,7 @@ final class CsvReadings implements TextReader {
     private final Lines lines;
     private final RowBuilder rows;
     private final TextOptions options;
-    private final boolean live;
+    private final @Nullable Text whole;
     private final Fields fields = new Fields();
     private @Nullable Iterator<Boolean> records;
     private @Nullable CsvHeader header;
@@ -56,9 +56,14 @@ final class CsvReadings implements TextReader {
     private String doubt = "";
     private boolean oneLine;
 
-    /** @param live whether rows go late while the reader waits for more text */
-    CsvReadings(Lines lines, RowBuilder rows, TextOptions options, boolean live) {
-        this.live = live;
+    /** The fewest fields of any row that has enough. */
+    private int fewestFields = Integer.MAX_VALUE;
+
+    private boolean widthsSurveyed;
+
+    /** @param whole the text that the lines are of; null for a part of one */
+    CsvReadings(Lines lines, RowBuilder rows, TextOptions options, @Nullable Text whole) {
+        this.whole = whole;
         this.lines = lines;
         this.rows = rows;
         this.options = options;
@@ -70,7 +75,7 @@ final class CsvReadings implements TextReader {
     private void setHeader(CsvHeader found) {
         header = found;
         fields.plainFields = found.leadingColumns();
-        if (live && options.quotes() != Quotes.TEXT) {
+        if (whole != null && whole.live() && options.quotes() != Quotes.TEXT) {
             lines.giveUpOn(this::isQuoteOpenOverRows);
         }
     }
@@ -96,7 +101,7 @@ final class CsvReadings implements TextReader {
             }
             CsvHeader lenient = new CsvHeader(columns, read);
             quotedLines = new QuotedLines(text -> {
-                CsvReadings reader = new CsvReadings(new Lines(text), scratch, options, false);
+                CsvReadings reader = new CsvReadings(new Lines(text), scratch, options, null);
                 reader.separator = separator;
                 reader.setHeader(lenient);
                 return reader;
@@ -205,7 +210,10 @@ final class CsvReadings implements TextReader {
         } else if (fits(header)) {
             rows.end();
         } else {
-            refuseLine(shapeProblem(header.namedFields()));
+            refuseLine(shapeProblem(
+                    fields.count > header.namedFields() && !options.columns().isEmpty()
+                            ? options.columns().size()
+                            : header.namedFields()));
         }
     }
 
@@ -230,7 +238,29 @@ final class CsvReadings implements TextReader {
     }
 
     private boolean fits(CsvHeader header) {
-        return fields.count >= header.namedFields() && fields.lastFilled < header.columnOfField().length;
+        int[] columns = header.columnOfField();
+        if (fields.count < header.namedFields() || fields.lastFilled >= columns.length) {
+            return false;
+        }
+        fewestFields = Math.min(fewestFields, fields.count);
+        int last = columns[columns.length - 1];
+        // If the last field may be empty, a value that holds the separator can have pushed it out.
+        return fields.count <= columns.length
+                || (last >= 0 && !rows.mayBeNull(last))
+                || fields.count == fewestFieldsOfAll(columns.length);
+    }
+
+    private int fewestFieldsOfAll(int headerFields) {
+        if (!widthsSurveyed && whole != null && !whole.live() && fewestFields > headerFields) {
+            widthsSurveyed = true;
+            whole.surveyUntil(rows.scratch(), reader -> {
+                CsvReadings ahead = (CsvReadings) reader;
+                ahead.widthsSurveyed = true;
+                fewestFields = Math.min(fewestFields, ahead.fewestFields);
+                return fewestFields <= headerFields;
+            });
+        }
+        return fewestFields;
     }
 
     private void endRecordOfLines(CsvHeader header) throws IOException {
@@ -390,13 +420,15 @@ final class CsvReadings implements TextReader {
             if (column == CsvHeader.PART_OF_TIME) {
                 timeParts.append(text, from, to - from).append(' ');
             } else if (column == rows.timeColumn() && !timeParts.isEmpty()) {
-                char[] whole =
+                char[] joined =
                         timeParts.append(text, from, to - from).toString().toCharArray();
-                rows.set(column, whole, 0, whole.length);
+                rows.set(column, joined, 0, joined.length);
             } else if (column == CsvHeader.SET_ASIDE) {
                 rows.takeSetAside(new String(text, from, to - from));
             } else if (column != RowBuilder.IGNORED) {
                 rows.set(column, text, from, to);
+            } else {
+                rows.passOver(text, from, to);
             }
         }
 

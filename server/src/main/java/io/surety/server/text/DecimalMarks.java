@@ -2,7 +2,6 @@ package io.surety.server.text;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.DecimalMark;
-import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class DecimalMarks {
     static final String TWO_WAYS = Chunk.TWO_WAYS
             + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point";
+    private static final String HAS_COMMA = "has a comma: if that is the decimal mark, use the option decimal-comma";
     private static final Pattern POINTS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d*)?");
     private static final Pattern COMMAS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3}){1,6}(\\.\\d*)?");
     private static final Pattern EITHER = Pattern.compile("[+−-]?[1-9]\\d{0,2}[.,]\\d{3}");
@@ -32,6 +32,8 @@ final class DecimalMarks {
 
     private boolean eitherMark;
     private boolean semicolons;
+    private boolean commas;
+    private @Nullable Boolean hasQuotes;
     // Whether some number has that mark where it cannot stand between thousands.
     private boolean showsPoint;
     private boolean showsComma;
@@ -49,10 +51,11 @@ final class DecimalMarks {
         plain = stated == DecimalMark.COMMA ? ',' : '.';
     }
 
-    /** Unless a mark is stated, a comma may be one too where commas do not separate fields. */
+    /** Unless a mark is stated, a comma may be one too. Where commas separate fields, it only casts doubt on points. */
     void separatedBy(char separator) {
-        if (separator != ',' && stated == DecimalMark.UNSTATED) {
-            eitherMark = true;
+        if (stated == DecimalMark.UNSTATED) {
+            commas = separator == ',';
+            eitherMark = !commas;
             semicolons = separator == ';';
             plain = 0;
         }
@@ -76,6 +79,15 @@ final class DecimalMarks {
         return stated == DecimalMark.UNSTATED && EITHER.matcher(number).matches();
     }
 
+    /** Saves a search of the text. */
+    void noteQuotes(boolean any) {
+        hasQuotes = any;
+    }
+
+    void noteUnreadable(String number) {
+        showsComma |= number.indexOf(',') >= 0 && POINTS_GROUP.matcher(number).matches();
+    }
+
     void noteWhole(int column) {
         hasWhole[column] = true;
     }
@@ -89,10 +101,10 @@ final class DecimalMarks {
     String check(char mark, boolean mayGroup, int column) {
         if (mark == plain) {
             return null;
+        } else if (commas) {
+            return checkAmongCommas(mark, mayGroup, column);
         } else if (!eitherMark) {
-            return mark == ','
-                    ? "has a comma: if that is the decimal mark, use the option decimal-comma"
-                    : "has a point, but the option decimal-comma is set";
+            return mark == ',' ? HAS_COMMA : "has a point, but the option decimal-comma is set";
         }
         hasComma |= mark == ',';
         if (!mayGroup) {
@@ -114,10 +126,28 @@ final class DecimalMarks {
         return decimal && !showsOther ? null : TWO_WAYS;
     }
 
+    /** A point is the decimal mark, unless quoted numbers show a comma to be, and nothing in its column shows otherwise. */
+    private @Nullable String checkAmongCommas(char mark, boolean mayGroup, int column) {
+        if (hasQuotes == null) {
+            hasQuotes = unsurveyed == null || unsurveyed.mayHave('"');
+        }
+        plain = hasQuotes ? plain : '.';
+        showsComma |= mark == ',' && !mayGroup;
+        showsMark[column] |= mark == '.' && !mayGroup;
+        if (hasQuotes && !showsMark[column] && unsurveyed != null) {
+            survey(unsurveyed, column);
+        }
+        boolean doubt = showsComma && !showsMark[column];
+        if (mark == '.') {
+            return doubt ? TWO_WAYS : null;
+        }
+        return doubt ? HAS_COMMA + "; without that or decimal-point, the text " + Chunk.TWO_WAYS : HAS_COMMA;
+    }
+
     /** Reads as far as could change what this column's marks mean. */
     private void survey(Text text, int column) {
         if (onlyPoints == null) {
-            onlyPoints = !text.mayHaveComma();
+            onlyPoints = commas || !text.mayHave(',');
         }
         boolean mayStop = onlyPoints;
         if (mayStop && showsMark[column]) {
@@ -125,7 +155,7 @@ final class DecimalMarks {
         }
         DecimalMarks all = new DecimalMarks(stated, null, schema);
         // A table's file may have no times.
-        OptionalLong anyTime = schema.ofTable() ? OptionalLong.of(0) : OptionalLong.empty();
+        Stamp anyTime = schema.ofTable() ? new Stamp(() -> 0) : null;
         text.survey(
                 new RowBuilder(schema, text.options(), 0, all, null).stamping(anyTime),
                 () -> mayStop && all.showsMark[column]);

@@ -35,7 +35,8 @@ public final class Messages {
     Chunk read(TextReader.Format format, byte[] message, int maxRows, Consumer<RowBuilder> constants)
             throws IOException {
         Text text = Text.inMemory(format, message, options);
-        rows.restart(new DecimalMarks(options.decimalMark(), text, schema));
+        DecimalMarks marks = new DecimalMarks(options.decimalMark(), text, schema);
+        rows.restart(marks);
         constants.accept(rows);
         if (format == TextReader.Format.NDJSON) {
             try (NdjsonReadings json =
@@ -43,7 +44,9 @@ public final class Messages {
                 return json.read(maxRows);
             }
         }
-        CsvReadings csv = new CsvReadings(new Lines(Decoding.message(message)), rows, options, false);
+        String decoded = Decoding.message(message);
+        marks.noteQuotes(decoded.indexOf('"') >= 0);
+        CsvReadings csv = new CsvReadings(new Lines(decoded), rows, options, text);
         csv.opening = lastOpening;
         Chunk chunk = csv.read(maxRows);
         lastOpening = csv.opening;

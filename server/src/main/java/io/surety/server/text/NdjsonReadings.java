@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -26,6 +27,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
 
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final String NOT_WHOLE = "the line is not one whole JSON object";
+    private static final Pattern TOUCHING = Pattern.compile("}\\s*\\{");
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
     // Python writes NaN bare. Reading it lets the refusal name the column.
@@ -111,11 +113,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         } else if (token == JsonToken.END_ARRAY) {
             arrayLine = 0;
         } else if (token == JsonToken.START_OBJECT || arrayLine > 0) {
-            rows.begin(line);
-            rowLine = line;
-            member = 0;
-            rowIndent = indent;
-            column = RowBuilder.IGNORED;
+            beginRow();
             if (token != JsonToken.START_OBJECT) {
                 rows.refuseRow(
                         "the array's item is not a JSON object", token.isScalarValue() ? parser.getString() : "");
@@ -126,12 +124,27 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         }
     }
 
+    private void beginRow() {
+        rows.begin(line);
+        rowLine = line;
+        member = 0;
+        rowIndent = indent;
+        column = RowBuilder.IGNORED;
+    }
+
     /** Reads on to the end of the row, or of what the parser has been fed. */
     private void takeMembers(JsonToken first) {
         for (JsonToken token = first; token != JsonToken.NOT_AVAILABLE; token = parser.nextToken()) {
             takeMember(token);
             int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
-            if (deeper == 0 && arrayLine == 0 && parser.nextToken() != JsonToken.NOT_AVAILABLE) {
+            JsonToken next = deeper == 0 && arrayLine == 0 ? parser.nextToken() : JsonToken.NOT_AVAILABLE;
+            if (next == JsonToken.START_OBJECT && rowLine < line) {
+                // Indented objects that were written with nothing between them.
+                rows.end();
+                beginRow();
+                depth = 1;
+                continue;
+            } else if (next != JsonToken.NOT_AVAILABLE) {
                 refuse(NOT_WHOLE + (line == 1 ? ": " + Lines.ENDS_DROPPED : ""));
                 return;
             }
@@ -165,6 +178,10 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
             mention();
         } else if (token.isScalarValue()) {
+            if (depth == 1 && rows.stamps(rows.timeColumn())) {
+                char[] text = parser.getString().toCharArray();
+                rows.passOver(text, 0, text.length);
+            }
             mention();
         }
         column = RowBuilder.IGNORED;
@@ -199,7 +216,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     }
 
     private boolean mayHoldMoreObjects() {
-        return lineText().chars().filter(each -> each == '{').count() > objectsOpened;
+        return count('{') > objectsOpened;
     }
 
     private void endBrokenRow(String cause) {
@@ -234,7 +251,11 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         boolean more;
         do {
             more = nextLine();
-            boolean startsAnother = !more || (opensValue && indent <= rowIndent);
+            if (skipping && indent <= rowIndent && TOUCHING.matcher(lineText()).lookingAt()) {
+                start += indent + 1;
+                opensValue = true;
+            }
+            boolean startsAnother = !more || (opensValue && (indent <= rowIndent || followsCutLine()));
             if (!more && arrayLine > 0) {
                 throw new SuretyException(
                         ErrorCode.BAD_REQUEST, "the array that starts on line " + arrayLine + " never ends");
@@ -250,6 +271,20 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(buffer, start, fed);
         }
         return more;
+    }
+
+    /** Whether this is a whole object after a line that broke off among its members, and not the inside of that one. */
+    private boolean followsCutLine() {
+        return depth > 0
+                && arrayLine == 0
+                && rowLine == line - 1
+                && !parser.streamReadContext().inArray()
+                && lineText().endsWith("}")
+                && count('{') == count('}');
+    }
+
+    private long count(char wanted) {
+        return lineText().chars().filter(each -> each == wanted).count();
     }
 
     private SuretyException tooLong() {

@@ -133,6 +133,7 @@ final class Numbers {
         boolean comma = text.indexOf(',') >= 0;
         boolean point = text.indexOf('.') >= 0;
         if (!ANY_FORM.matcher(text).matches()) {
+            marks.noteUnreadable(text);
             return comma && point
                     ? "has a comma and a point: if one stands between thousands, use the option decimal-comma or decimal-point"
                     : NOT_A_NUMBER;

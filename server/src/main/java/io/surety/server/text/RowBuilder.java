@@ -8,13 +8,13 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Collects fields into rows and rows into chunks, whatever the format. */
 final class RowBuilder {
     static final int IGNORED = -1;
-
-    /** In place of a table's time, it means the same as none. */
-    private static final String NOW = "now";
 
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
@@ -55,7 +52,10 @@ final class RowBuilder {
     private DecimalMarks marks;
     private boolean reusesArrays;
     private int lastChunkRows;
-    private OptionalLong stampMs = OptionalLong.empty();
+    private @Nullable Stamp stamp;
+    private @Nullable String otherTime;
+    private long sequence;
+    private long lastSequence;
     private ReadingBatch readings;
     private int[] rowOfReading;
     private long[] lineOfRow;
@@ -140,7 +140,7 @@ final class RowBuilder {
 
     /** Another for the same stream and options, on which lines can be tried. */
     RowBuilder scratch() {
-        return new RowBuilder(schema, options, 0).stamping(stampMs);
+        return new RowBuilder(schema, options, 0).stamping(stamp);
     }
 
     /** Those of the row that has been begun; empty if it is invalid. */
@@ -178,13 +178,13 @@ final class RowBuilder {
     }
 
     /** Gives a time to rows that have none. */
-    RowBuilder stamping(OptionalLong timeMs) {
-        stampMs = timeMs;
+    RowBuilder stamping(@Nullable Stamp given) {
+        stamp = given;
         return this;
     }
 
     boolean stamps(int column) {
-        return column == timeColumn && stampMs.isPresent();
+        return column == timeColumn && stamp != null;
     }
 
     int rows() {
@@ -203,6 +203,7 @@ final class RowBuilder {
         open = false;
         quotedValues = 0;
         restarts = 0;
+        lastSequence = 0;
     }
 
     void begin(long line) {
@@ -220,6 +221,7 @@ final class RowBuilder {
         problem = null;
         filled = 0;
         hasUnknownField = false;
+        otherTime = null;
         if (keepText) {
             kept.clear();
         }
@@ -236,15 +238,20 @@ final class RowBuilder {
             }
         }
         if (options.autoSequence()) {
-            char[] number = Long.toString(line).toCharArray();
+            // An array may have many rows on one line.
+            sequence = Math.max(line, lastSequence + 1);
+            char[] number = Long.toString(sequence).toCharArray();
             set(schema.sequenceColumn(), number, 0, number.length);
         }
     }
 
     void set(int column, char[] text, int from, int to) {
         String cause = parser.parse(text, from, to, readings, reading, column);
-        if (cause != null && stamps(column) && NOW.equals(new String(text, from, to - from))) {
-            readings.longs(column)[reading] = stampMs.getAsLong();
+        if (cause != null
+                && stamp != null
+                && column == timeColumn
+                && Stamp.NOW.equals(new String(text, from, to - from))) {
+            readings.longs(column)[reading] = stamp.timeMs();
             cause = null;
         }
         if (cause != null || filledIn[column] == begun || keepText) {
@@ -270,6 +277,13 @@ final class RowBuilder {
     /** Notes a field that names no column. It may be a misspelt one, so no missing value is then taken for a null. */
     void passOverField() {
         hasUnknownField = true;
+    }
+
+    /** Sees the value of a field that names no column. */
+    void passOver(char[] text, int from, int to) {
+        if (stamp != null && stamp.mayBeTime(CharBuffer.wrap(text, from, to - from), schema)) {
+            otherTime = new String(text, from, to - from);
+        }
     }
 
     boolean keepsText() {
@@ -403,14 +417,23 @@ final class RowBuilder {
         if (options.keepText()) {
             textOfRow.add(kept.toList());
         }
+        lastSequence = sequence;
         open = false;
         rows++;
     }
 
     private void fillMissing(int column) {
-        if (stamps(column)) {
-            readings.longs(column)[reading] = stampMs.getAsLong();
-            kept.put(column, NOW);
+        if (otherTime != null && column == timeColumn) {
+            kept.setAside(otherTime);
+            fail(
+                    column,
+                    "is missing beside " + quoted(otherTime) + ", so the row " + Chunk.TWO_WAYS
+                            + ": if that is its time, name the field " + name(column)
+                            + ", and otherwise use the option set "
+                            + name(column) + "=" + Stamp.NOW);
+        } else if (stamp != null && column == timeColumn) {
+            readings.longs(column)[reading] = stamp.timeMs();
+            kept.put(column, Stamp.NOW);
             filled++;
         } else if (!mayBeNull(column)) {
             fail(column, "is missing");
@@ -476,6 +499,9 @@ final class RowBuilder {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
         }
         constants[column] = value.toCharArray();
+        if (schema.ofTable() && column == timeColumn && value.equals(Stamp.NOW)) {
+            return;
+        }
         // It comes from a topic, an address or a command line.
         String cause = Decoding.mayHaveLostBytes(value)
                 ? "has U+FFFD, which here may stand for bytes that are not text"

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * A file, a request's body or a pipe.
@@ -28,17 +29,22 @@ public record Text(TextReader.Format format, Content content, long bytes, TextOp
 
     TextReader read(InputStream in, RowBuilder rows) throws IOException {
         return switch (format) {
-            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options, live);
+            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options, this);
             case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
         };
     }
 
     /** Passes the rows through a builder, and keeps none. */
     void survey(RowBuilder rows, BooleanSupplier settled) {
+        surveyUntil(rows, _ -> settled.getAsBoolean());
+    }
+
+    /** @param settled asked before each chunk, the last of which is empty */
+    void surveyUntil(RowBuilder rows, Predicate<TextReader> settled) {
         try (InputStream in = content.open()) {
             TextReader reader = read(in, rows);
             boolean more = true;
-            while (more && !settled.getAsBoolean()) {
+            while (more && !settled.test(reader)) {
                 more = reader.read(SURVEY_ROWS).rows() > 0;
             }
         } catch (IOException | SuretyException _) {
@@ -47,12 +53,12 @@ public record Text(TextReader.Format format, Content content, long bytes, TextOp
     }
 
     /** False only if it surely has none. This takes a small part of the time that a survey does. */
-    boolean mayHaveComma() {
+    boolean mayHave(char wanted) {
         try (InputStream in = content.open()) {
             Reader text = Decoding.rows(in, options.charset());
             char[] buffer = new char[SEARCH_CHARS];
             for (int count = text.read(buffer); count >= 0; count = text.read(buffer)) {
-                if (new String(buffer, 0, count).indexOf(',') >= 0) {
+                if (new String(buffer, 0, count).indexOf(wanted) >= 0) {
                     return true;
                 }
             }

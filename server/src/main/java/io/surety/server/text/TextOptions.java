@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone in place of the stream's
  * @param repeatedHour null if the user has not said
  * @param constants text for the columns that the rows lack
- * @param autoSequence whether the sequence column is the line number, which is the same whenever the file is loaded
+ * @param autoSequence whether the sequence column is the line number or, if higher, the next number, which is the same whenever the file is loaded
  * @param keepText whether chunks keep each row's text, to report refused rows with
  * @param doubtfulHour null if the user has not said
  * @param quotes null if the user has not said

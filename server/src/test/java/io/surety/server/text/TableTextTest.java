@@ -66,7 +66,7 @@ class TableTextTest {
                 TextOptions.DEFAULTS,
                 false);
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
-        series.stampWith(7);
+        series.stampWith(() -> 7);
         Chunk chunk = series.open(0, text.content().open()).read(9);
         ReadingBatch rows = ReadingBatch.decode(HOMES, chunk.readings().encode());
         return rows.size() == 0

@@ -1,0 +1,129 @@
+package io.surety.server.text;
+
+import static io.surety.server.text.TextReader.Format.CSV;
+import static io.surety.server.text.TextReader.Format.NDJSON;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every row gets a verdict, and none is saved as another reading than was meant. */
+class RowShapesTest {
+    private static final String STREAM =
+            "streams: {s: {columns: {ts: TIMESTAMP, id: BIGINT, load: 'DECIMAL(9,3)'%s}, time: ts, key: [id], lateness: 5s%s}}";
+
+    private String manifest = STREAM.formatted("", "");
+    private List<String> columns = List.of();
+    private Map<String, String> constants = Map.of();
+    private boolean autoSequence;
+
+    @Test
+    void rowsOnOneLineGetSequencesOfTheirOwn() throws IOException {
+        manifest = STREAM.formatted(", n: BIGINT", ", sequence: n");
+        autoSequence = true;
+        String row = "{'ts':1,'id':1,'load':1}";
+        assertThat(read(NDJSON, "[R,R,R]\n[R]".replace("R", row)))
+                .containsExactly("1000 1", "1000 2", "1000 3", "1000 4");
+        assertThat(read(NDJSON, "R\n\nR\n".replace("R", row))).containsExactly("1000 1", "1000 3");
+    }
+
+    @Test
+    void indentedObjectsMayTouch() throws IOException {
+        String row = "{\n 'ts':1,\n 'load':%s,\n 'id':1\n}";
+        assertThat(read(NDJSON, row.repeat(4).formatted(1, "oops", 3, 4)))
+                .containsExactly("1000", "invalid", "3000", "4000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'ts':1,", "{'ts':", "{'ts"})
+    void aCutLineHidesNoneThatAreIndentedFurther(String cut) throws IOException {
+        assertThat(read(NDJSON, cut + "\n {'ts':1,'id':1,'load':1}".repeat(3)))
+                .containsExactly("invalid", "1000", "1000", "1000");
+    }
+
+    @Test
+    void quotedDecimalCommasPutPointsInDoubt() throws IOException {
+        String text = "ts,id,load\n1,1,1.500\n1,2,'%s'\n1,3,%s\n";
+        assertThat(read(CSV, text.formatted("700,5", "800"))).containsExactly("doubt", "doubt", "800000");
+        assertThat(read(CSV, text.formatted("1.234,5", "800"))).containsExactly("doubt", "invalid", "800000");
+        assertThat(read(CSV, text.formatted("700,5", "2.5"))).containsExactly("1500", "invalid", "2500");
+        assertThat(read(CSV, text.formatted("7", "800"))).containsExactly("1500", "7000", "800000");
+    }
+
+    @Test
+    void anEmptyFieldTooManyIsAllowedOnlyIfAllRowsHaveIt() throws IOException {
+        assertThat(read(CSV, "ts,id,load,note\n1,1,41,5,\n1,2,3,\n")).containsExactly("invalid", "3000");
+        assertThat(read(CSV, "ts,id,load,\n1,1,41,5,\n1,2,3,\n")).containsExactly("invalid", "3000");
+        manifest = STREAM.formatted(", volts: BIGINT NULL", "");
+        assertThat(read(CSV, "ts,id,load,volts\n1,1,41,5,\n1,2,3,\n")).containsExactly("invalid", "3000 null");
+        assertThat(read(CSV, "ts,id,load,volts\n1,1,41,5,\n1,2,3,,\n")).containsExactly("41000 5", "3000 null");
+    }
+
+    @Test
+    void aSenderWithNoHeaderMayBeOlderThanAColumn() throws IOException {
+        manifest = STREAM.formatted(", volts: BIGINT NULL", "");
+        columns = List.of("ts", "id", "load", "volts");
+        assertThat(read(CSV, "1,1,41.5\n1,2,3,230\n1,3\n")).containsExactly("41500 null", "3000 230", "invalid");
+        assertThat(read(CSV, "1;1;41.5\n")).containsExactly("41500 null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-01-15T09:00:00Z", "2027-01-15", "15.01.2027 09:00", "1800003600"})
+    void aTablesRowIsNotStampedBesideWhatMayBeItsTime(String time) throws IOException {
+        manifest = manifest.replace("streams", "tables");
+        String text = "valid_from,id,load\n" + time + ",1,2\n";
+        assertThat(read(CSV, text)).containsExactly("doubt");
+        assertThat(read(NDJSON, "{'from':'" + time + "','id':1,'load':2}")).containsExactly("doubt");
+        assertThat(read(CSV, "note,zip,id,load\nnew,80331,1,2\n")).containsExactly("2000");
+        constants = Map.of("ts", "now");
+        assertThat(read(CSV, text)).containsExactly("2000");
+    }
+
+    /** Each row's values after its key. The text has ' for each ". */
+    private List<String> read(TextReader.Format format, String lines) throws IOException {
+        StreamSchema schema = ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .schema();
+        TextOptions options = new TextOptions(
+                UTF_8,
+                columns,
+                null,
+                0,
+                TextOptions.DecimalMark.UNSTATED,
+                null,
+                null,
+                null,
+                constants,
+                autoSequence,
+                false);
+        Text text = Text.inMemory(format, lines.replace('\'', '"').getBytes(UTF_8), options);
+        TextSeries series = new TextSeries(schema, List.of(text), OptionalLong::empty);
+        if (schema.ofTable()) {
+            series.stampWith(() -> 1_800_000_000_000L);
+        }
+        Chunk chunk = series.open(0, text.content().open()).read(100);
+        String[] shown = new String[chunk.rows()];
+        chunk.invalid()
+                .forEach(run -> shown[run.first()] = run.detail().contains(Chunk.TWO_WAYS) ? "doubt" : "invalid");
+        ReadingBatch rows = chunk.readings();
+        IntStream.range(0, rows.size())
+                .forEach(row -> shown[chunk.rowOfReading()[row]] = IntStream.range(
+                                2, schema.columns().size())
+                        .mapToObj(column -> rows.isNull(row, column) ? "null" : "" + rows.longs(column)[row])
+                        .collect(Collectors.joining(" ")));
+        return List.of(shown);
+    }
+}
