@@ -169,17 +169,26 @@ public final class Salvage {
         blocks.cutAfter(closed);
         spills.cutAfter(image.spills().through());
         keep(stream, entry, image, blocks, spills);
-        FreshStart.Found left = new FreshStart.Found(floor, whole == closed ? Math.max(whole, entry.after()) : whole, partition.clockMs(), partition.clockMs(), closed);
-floors.put(feed, floor);
-if (closed < entry.after()) {
-// It imports the rest once it is restored. Parents come first in a stream's list.
-FeedId parent = FeedId.blocks(stream.id(), Objects.requireNonNull(entry.parent()).number());
-if (floors.getOrDefault(parent, Long.MAX_VALUE) > closed) {
-throw refusal(title + " in " + from.copy.name + " is older than all that the partition it was split from still has; give later copies");
-}
-}
-// One that was split, and is whole, says nothing of the stream's later slides.
-return whole >= entry.through() ? new FreshStart.Found(floor, Long.MAX_VALUE, Long.MAX_VALUE, partition.clockMs(), closed) : left;
+        FreshStart.Found left = new FreshStart.Found(
+                floor,
+                whole == closed ? Math.max(whole, entry.after()) : whole,
+                partition.clockMs(),
+                partition.clockMs(),
+                closed);
+        floors.put(feed, floor);
+        if (closed < entry.after()) {
+            // It imports the rest once it is restored. Parents come first in a stream's list.
+            FeedId parent = FeedId.blocks(
+                    stream.id(), Objects.requireNonNull(entry.parent()).number());
+            if (floors.getOrDefault(parent, Long.MAX_VALUE) > closed) {
+                throw refusal(title + " in " + from.copy.name
+                        + " is older than all that the partition it was split from still has; give later copies");
+            }
+        }
+        // One that was split, and is whole, says nothing of the stream's later slides.
+        return whole >= entry.through()
+                ? new FreshStart.Found(floor, Long.MAX_VALUE, Long.MAX_VALUE, partition.clockMs(), closed)
+                : left;
     }
 
     /** A derived stream begins afresh with its tasks, but restored nodes would not found its groups themselves. */

@@ -51,7 +51,7 @@ class EarlierIdentityTest {
 
     static void writeAsAnEarlierRelease(SimulatedCluster cluster, int node) {
         Disk disk = cluster.machine(node).boot().disk();
-        ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 3)));
+        ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 4)));
         String owner = in.getString();
         String json = new String(in.getBytes(), UTF_8).replaceAll("\"version\":\\d+,", "");
         byte[] content =

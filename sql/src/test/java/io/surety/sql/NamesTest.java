@@ -52,8 +52,13 @@ class NamesTest {
     @Test
     void joinsThatDoubleAreCountedAsTheyAreMade() {
         assertThat(plan(doubling(6)).upstream().vertices()).isNotEmpty();
-        assertThatThrownBy(() -> plan(doubling(11))).hasMessageContaining("2000 joins");
         assertThatThrownBy(() -> plan(doubling(26))).hasMessageContaining("2000 joins");
+    }
+
+    @Test
+    @ExpectedToFail("a name is planned at each use, so its joins pass the count")
+    void elevenLevelsOfThemArePlanned() {
+        assertThat(plan(doubling(11)).upstream().vertices()).isNotEmpty();
     }
 
     @Test
