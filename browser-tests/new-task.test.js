@@ -68,3 +68,36 @@ test("the share of kept results beside it is its own", async () => {
   assert.equal(await page.locator("#record tbody tr").count(), 2);
   await page.unrouteAll({ behavior: "wait" });
 });
+
+/** Runs a check while the page gets an edited status. */
+async function withStatus(edit, check) {
+  await page.route("**/v1/status*", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, ...edit } });
+  });
+  try {
+    await check();
+  } finally {
+    await page.unrouteAll({ behavior: "wait" });
+  }
+}
+
+test("a failing webhook is among the problems", () => {
+  const webhooks = [{ name: "pager", task: "m", state: "failing", cause: "status 500", lag_seconds: 7 }];
+  return withStatus({ webhooks }, () => see("#problems li", "Webhook pager is failing, 7 s behind: status 500"));
+});
+
+test("a restored cluster's task has its own chart, though it has the same id", async () => {
+  await see("#history figcaption", "x (exact): 60");
+  await page.route("**/v1/tasks/m/results*", async (route) => {
+    const results = await (await route.fetch()).text();
+    await route.fulfill({ body: results.replaceAll('"x":60', '"x":61') });
+  });
+  await withStatus({ cluster: "restored" }, () => see("#history figcaption", "x (exact): 61"));
+});
+
+test("an unknown name shows no other task", async () => {
+  await page.goto(`${cluster.url}/#task=nosuch`);
+  await see("#problems li", "There is no task nosuch");
+  assert.equal(await page.locator("#history").isVisible(), false);
+});

@@ -59,5 +59,8 @@ export function problems(status) {
     ...status.reasons.map((reason) => `This node has not caught up: ${reason}`),
     ...unreachable.map((node) => `${node.id} is unreachable`),
     ...status.missing_replicas,
+    ...(status.webhooks ?? [])
+      .filter((webhook) => webhook.state === "failing")
+      .map((webhook) => `Webhook ${webhook.name} is failing, ${webhook.lag_seconds} s behind: ${webhook.cause}`),
   ];
 }

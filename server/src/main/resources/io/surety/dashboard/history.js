@@ -47,10 +47,12 @@ async function resultsFrom(task, from) {
   }
 }
 
-export async function drawHistory(task) {
+/** A restore keeps a task's id, but not its later results. */
+export async function drawHistory(task, cluster) {
   if (task.newest === null) return [note("No result yet.")];
-  const kept = held.id === task.id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
+  const id = `${cluster}/${task.id}`;
+  const kept = held.id === id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
   const from = (kept.at(-1)?.window_end ?? task.newest - SPAN_SECONDS) + 1;
-  held = { id: task.id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
+  held = { id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
   return charts(task, held.results);
 }

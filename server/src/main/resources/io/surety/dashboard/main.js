@@ -41,7 +41,7 @@ function repeat(pauseMs, job, onFailure) {
 
 /** A panel shows only what was fetched for the present choice. Returns a way to tell it that the choice may have changed. */
 function taskPanel(id, pauseMs, draw, choices = []) {
-  const subject = () => JSON.stringify([chosen?.id, chosen?.newest === null, ...choices.map((name) => choice().get(name))]);
+  const subject = () => JSON.stringify([status?.cluster, chosen?.id, chosen?.newest === null, ...choices.map((name) => choice().get(name))]);
   let shownFor;
   const fetchAndShow = async () => {
     const askedFor = subject();
@@ -60,13 +60,16 @@ function taskPanel(id, pauseMs, draw, choices = []) {
 const left = await arrive();
 if (left) show("moved", `Moved here at ${time(Date.now())}, since ${left} stopped answering.`);
 
-const panels = [taskPanel("history", 1000, drawHistory), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];
+const panels = [taskPanel("history", 1000, (task) => drawHistory(task, status.cluster)), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];
 // Without a controller neither of these is to be had, and the status says so.
 const hurryManifest = repeat(10_000, async () => (manifest = await api.manifest()), () => {});
 const hurryRecord = repeat(10_000, showRecord, showNoRecord);
 
 function showStatus() {
-  chosen = status.tasks.find((task) => task.name === choice().get("task")) ?? status.tasks[0];
+  const name = choice().get("task");
+  chosen = name ? status.tasks.find((task) => task.name === name) : status.tasks[0];
+  const unknown = name && !chosen && status.controller !== null ? [`There is no task ${name}.`] : [];
+  showProblems([...holds(status.streams), ...problems(status), ...unknown]);
   panels.forEach((follow) => follow());
   document.querySelectorAll(".task").forEach((section) => (section.hidden = !chosen));
   document.querySelectorAll(".chosen").forEach((title) => (title.textContent = chosen?.name ?? ""));
@@ -88,7 +91,6 @@ async function refresh() {
   // Each change to the manifest is among the controller's decisions.
   if (before && JSON.stringify(before.decisions.at(-1)) !== JSON.stringify(status.decisions.at(-1))) hurryManifest();
   document.querySelector("main").classList.remove("stale");
-  showProblems([...holds(status.streams), ...problems(status)]);
   showCluster(status);
   showStatus();
 }
@@ -114,4 +116,5 @@ addEventListener("hashchange", () => {
   lookUp.elements.key.value = choice().get("key") ?? "";
   hurryRecord();
   if (status) showStatus();
+  if (document.querySelector("main.stale")) showStale();
 });
