@@ -173,12 +173,13 @@ class ComposedLabelsTest {
             add("by_plug", byPlug, "ceiling: 5s");
         }
         long from = grid.simulation.nowMs() / 1000;
-        grid.run(50);
+        // The gap reaches `ahead` past the restore, and then stays in the window.
+        grid.run(60);
 
-        assertThat(grid.results("by_plug", from, from + 40))
+        assertThat(grid.results("by_plug", from, from + 50))
                 .map(ComposedLabelsTest::hasGap)
                 .contains(true, false)
-                .isEqualTo(grid.results("input", from, from + 40).stream()
+                .isEqualTo(grid.results("input", from, from + 50).stream()
                         .map(ComposedLabelsTest::hasGap)
                         .toList());
     }
