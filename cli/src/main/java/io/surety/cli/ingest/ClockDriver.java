@@ -36,6 +36,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private long newestMs = Long.MIN_VALUE;
     private long moves;
     private long unfollowed;
+    private long firstUnfollowedSlide = Long.MAX_VALUE;
     private boolean aheadWasCut;
 
     ClockDriver(
@@ -85,10 +86,25 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
                             + ". If their times are right, load again with a --max-gap-days that spans it.");
         }
         if (newestMs != Long.MIN_VALUE && !settings.keepOpen()) {
-            notes.record(load -> destination.closeWindows(newestMs, load));
+            long lastSlide = lastSlideToSeal();
+            notes.record(load -> {
+                if (!destination.closeWindows(newestMs, lastSlide, load)) {
+                    settings.messages()
+                            .accept("Windows that end after " + Instant.ofEpochSecond(lastSlide)
+                                    + " stay open, since they may yet get readings.");
+                }
+            });
         } else {
             callClock(null, null);
         }
+    }
+
+    /** A seal is for good, so it spares the rows that were not followed, and the present if the data is history. */
+    private long lastSlideToSeal() {
+        long wallMs = settings.wallTime().toEpochMilli();
+        boolean history = span.middleMs() <= wallMs && newestMs <= wallMs + schema.aheadMs();
+        long past = Math.max(StreamSchema.slideOf(newestMs), schema.closedThrough(wallMs));
+        return Math.min(firstUnfollowedSlide - 1, history ? past : Long.MAX_VALUE);
     }
 
     @Override
@@ -106,6 +122,7 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         batch = new Batch(schema);
         if (full.timeMs(0) > span.lastMs()) {
             unfollowed += full.size();
+            firstUnfollowedSlide = Math.min(firstUnfollowedSlide, StreamSchema.slideOf(full.timeMs(0)));
             begin();
             sendRows(full, 0, full.size());
             return;

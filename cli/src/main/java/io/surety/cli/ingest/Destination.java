@@ -10,6 +10,7 @@ import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The stream that a load fills. */
@@ -21,8 +22,8 @@ public interface Destination {
 
     ClockState moveClock(ClockMove move) throws InterruptedException;
 
-    /** Seals as far as each task needs to make a result that holds this time. */
-    void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException;
+    /** Seals as far as each task needs to make a result that holds this time, up to a limit. Returns whether that sufficed. */
+    boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load) throws InterruptedException;
 
     static Destination of(StreamWriter writer, ClusterApi api, String stream) {
         return new Destination() {
@@ -45,21 +46,25 @@ public interface Destination {
                 if (move.seal() != null) {
                     body.put("seal", move.seal());
                 }
-                return call(body, move.load());
+                return Json.MAPPER.treeToValue(call(body, move.load()), ClockState.class);
             }
 
             @Override
-            public void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException {
-                var _ = call(Json.MAPPER.createObjectNode().put("close", BigDecimal.valueOf(timeMs, 3)), load);
+            public boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load)
+                    throws InterruptedException {
+                ObjectNode body = Json.MAPPER.createObjectNode().put("close", BigDecimal.valueOf(timeMs, 3));
+                if (lastSlide < Timeline.YEAR_2200_MS / 1000) {
+                    body.put("not_past", lastSlide);
+                }
+                return call(body, load).path("window_end").longValue() <= lastSlide;
             }
 
-            private ClockState call(ObjectNode body, ClockMove.@Nullable Progress load) throws InterruptedException {
+            private JsonNode call(ObjectNode body, ClockMove.@Nullable Progress load) throws InterruptedException {
                 if (load != null) {
                     body.set("load", Json.MAPPER.valueToTree(load));
                 }
-                return Json.MAPPER.readValue(
-                        api.post("/v1/streams/" + stream + "/clock", "application/json", body.toString()),
-                        ClockState.class);
+                return Json.MAPPER.readTree(
+                        api.post("/v1/streams/" + stream + "/clock", "application/json", body.toString()));
             }
         };
     }

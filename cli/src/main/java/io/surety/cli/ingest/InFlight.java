@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Lets a bounded number of batches await their verdicts, and reports those in order. */
 final class InFlight {
     private static final int MAX_PENDING_ROWS = 500_000;
     private static final int MAX_PENDING_BATCHES = 50_000;
+    private static final long MOMENT_NANOS = 1_000_000;
 
     private record Pending(Batch batch, CompletableFuture<Verdicts> verdicts, Consumer<Verdicts> review) {}
 
@@ -32,6 +34,18 @@ final class InFlight {
                 || (!pending.isEmpty() && pending.getFirst().verdicts().isDone())) {
             reportOldest();
         }
+    }
+
+    /** Waits a moment for the oldest batch. Returns whether any is left. */
+    boolean reportSome() throws IOException {
+        if (!pending.isEmpty()) {
+            if (pending.getFirst().verdicts().isDone()) {
+                reportOldest();
+            } else {
+                LockSupport.parkNanos(MOMENT_NANOS);
+            }
+        }
+        return !pending.isEmpty();
     }
 
     /** Returns once every batch has been reported. */

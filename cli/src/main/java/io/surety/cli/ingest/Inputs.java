@@ -53,6 +53,7 @@ public final class Inputs implements Closeable {
             }
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
+                pipe.idler = load::idle;
                 pipe.passOn = () -> {
                     Chunk finished = reader.takeFinished();
                     if (finished.rows() > 0) {

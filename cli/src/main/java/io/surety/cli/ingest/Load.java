@@ -9,6 +9,11 @@ public interface Load extends Closeable {
     /** Takes a file's next rows. Files are numbered as in the {@link Report}. */
     void add(int file, Chunk chunk) throws IOException, InterruptedException;
 
+    /** Uses a moment in which no rows come. Returns whether any still await their verdicts. */
+    default boolean idle() throws IOException {
+        return false;
+    }
+
     /** Follows the last file, if all could be read. */
     default void finish() throws IOException, InterruptedException {}
 
@@ -20,6 +25,11 @@ public interface Load extends Closeable {
             public void add(int file, Chunk chunk) throws IOException {
                 report.addInvalid(file, chunk);
                 inFlight.add(new Batch(file, chunk), destination.send(chunk.readings()), _ -> {});
+            }
+
+            @Override
+            public boolean idle() throws IOException {
+                return inFlight.reportSome();
             }
 
             @Override

@@ -14,7 +14,13 @@ final class Pipe extends ProxyInputStream {
         void run() throws IOException, InterruptedException;
     }
 
+    /** See {@link Load#idle}. */
+    interface Idler {
+        boolean idle() throws IOException;
+    }
+
     Step passOn = () -> {};
+    Idler idler = () -> false;
 
     Pipe(InputStream in) {
         super(in);
@@ -24,6 +30,10 @@ final class Pipe extends ProxyInputStream {
     protected void beforeRead(int bytes) throws IOException {
         if (in.available() == 0) {
             passRowsOn();
+            boolean busy = true;
+            while (busy && in.available() == 0) {
+                busy = idler.idle();
+            }
         }
     }
 

@@ -50,7 +50,7 @@ public final class Replay implements Load {
     private final Report report;
     private final Settings settings;
     private final TimeSorter sorter;
-    private final Timeline timeline = new Timeline();
+    private final Timeline timeline;
     private int file = -1;
     private long fileLastMs = Long.MIN_VALUE;
 
@@ -59,6 +59,7 @@ public final class Replay implements Load {
         this.destination = destination;
         this.report = report;
         this.settings = settings;
+        timeline = new Timeline(settings.wallTime().toEpochMilli(), schema.ofTable());
         sorter = new TimeSorter(schema, settings.sortMemoryBytes(), settings.sortDirectory());
     }
 
@@ -94,8 +95,7 @@ public final class Replay implements Load {
         Timeline.Span span = timeline.span(
                 clock.now() == null ? null : clock.nowMs(),
                 schema.aheadMs(),
-                maxGap == null ? null : maxGap.toMillis(),
-                settings.wallTime().toEpochMilli());
+                maxGap == null ? null : maxGap.toMillis());
         if (span == null) {
             return;
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Timeline {
     static final long YEAR_2200_MS = 7_258_118_400_000L;
 
+    private static final long MINUTE_MS = Duration.ofMinutes(1).toMillis();
     private static final long HOUR_MS = Duration.ofHours(1).toMillis();
     private static final long WEEK_MS = Duration.ofDays(7).toMillis();
     private static final long YEAR_MS = Duration.ofDays(366).toMillis();
@@ -31,10 +32,19 @@ final class Timeline {
     private long rows;
     private long newestEdgeMs = Long.MIN_VALUE;
 
+    private final long wallMs;
+    private final boolean ofTable;
+
+    Timeline(long wallMs, boolean ofTable) {
+        this.wallMs = wallMs;
+        this.ofTable = ofTable;
+    }
+
     void add(long timeMs) {
         // Absurd times share an entry, which bounds the map.
         long bounded = Math.clamp(timeMs, -YEAR_2200_MS, YEAR_2200_MS);
-        long hour = Math.floorDiv(bounded, HOUR_MS);
+        // The present hour has two, so that a gap across the present shows.
+        long hour = Math.floorDiv(bounded, HOUR_MS) + (bounded > wallMs ? 1 : 0);
         if (hour != recentHour) {
             recent = byHour.computeIfAbsent(hour, _ -> new LongSummaryStatistics());
             recentHour = hour;
@@ -56,7 +66,7 @@ final class Timeline {
      * @param maxGapMs the longest gap to follow, if the user has said
      */
     @Nullable
-    Span span(@Nullable Long clockMs, long aheadMs, @Nullable Long maxGapMs, long wallMs) {
+    Span span(@Nullable Long clockMs, long aheadMs, @Nullable Long maxGapMs) {
         if (rows == 0) {
             return null;
         }
@@ -73,7 +83,10 @@ final class Timeline {
         // Rows that are left behind can never be loaded later, so it takes more to leave them.
         long longestBackMs = Math.max(Math.max(usualMs, YEAR_MS), maxGapMs == null ? 0 : maxGapMs);
         int first = middle;
-        while (first > 0 && gapBefore(hours, first) <= longestBackMs) {
+        // A table's row may have stood for any time.
+        while (first > 0
+                && (gapBefore(hours, first) <= longestBackMs
+                        || (ofTable && hours.get(first - 1).getMin() >= 0))) {
             first--;
         }
         long firstMs = hours.get(first).getMin();
@@ -81,6 +94,10 @@ final class Timeline {
         for (int index = first; index < hours.size(); index++) {
             long nextMs = hours.get(index).getMin();
             long gapMs = nextMs - lastMs;
+            boolean leavesHistory = lastMs <= wallMs && nextMs > wallMs && index > high;
+            if (maxGapMs == null && leavesHistory && gapMs > Math.max(usualMs, MINUTE_MS)) {
+                break;
+            }
             boolean follows = maxGapMs != null
                     ? gapMs <= maxGapMs
                     : gapMs <= WEEK_MS

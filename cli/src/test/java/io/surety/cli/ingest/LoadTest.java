@@ -60,6 +60,7 @@ class LoadTest {
             UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
     private static final String HEADER = "ts,id,load\n";
     private static final long START = 1_700_000_000;
+    private static final long WALL = 1_800_000_000;
 
     private record Reading(long timeMs, String id, long load) {}
 
@@ -75,6 +76,7 @@ class LoadTest {
         CompletableFuture<Verdicts> stalled;
 
         StreamSchema schema = SCHEMA;
+        long windowSeconds = 1;
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
@@ -162,9 +164,11 @@ class LoadTest {
         }
 
         @Override
-        public void closeWindows(long timeMs, ClockMove.Progress load) throws InterruptedException {
+        public boolean closeWindows(long timeMs, long lastSlide, ClockMove.Progress load) throws InterruptedException {
             closedMs = timeMs;
-            var _ = moveClock(new ClockMove(null, StreamSchema.slideOf(timeMs), load));
+            long end = Math.ceilDiv(StreamSchema.slideOf(timeMs), windowSeconds) * windowSeconds;
+            var _ = moveClock(new ClockMove(null, Math.min(end, lastSlide), load));
+            return end <= lastSlide;
         }
 
         /** Returns what restores it. */
@@ -226,7 +230,7 @@ class LoadTest {
                 directory.resolve(notesName),
                 sortMemoryBytes,
                 directory,
-                Instant.ofEpochSecond(1_800_000_000),
+                Instant.ofEpochSecond(WALL),
                 notes::add);
         try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
                 Load load = new Replay(stream.schema, stream, report, settings)) {
@@ -374,6 +378,39 @@ class LoadTest {
         assertThatThrownBy(() -> replay(file(Stream.of(0L, 80_000L))))
                 .isInstanceOf(SuretyException.class)
                 .hasMessage("no room");
+    }
+
+    @Test
+    void aLongWindowDoesNotSealTheRowsBeyondAGap() throws IOException, InterruptedException {
+        stream.windowSeconds = 30_000_000;
+        String text = file(Stream.of(0L, 100L, 200L, 300L, 2_000_000L));
+        replay(text);
+        maxGap = Duration.ofDays(30);
+        assertThat(replay(text)).startsWith("1 saved, 4 duplicate, 0 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void recentHistoryLeavesThePresentOpen(int seed) throws IOException, InterruptedException {
+        Random random = new Random(seed);
+        stream.windowSeconds = 86_400L * random.nextInt(1, 30);
+        long now = WALL - START;
+        List<Long> seconds = new ArrayList<>(
+                IntStream.range(-300, 0).mapToObj(row -> now + 900L * row).toList());
+        if (seed % 2 == 0) {
+            seconds.add(random.nextInt(301), now + random.nextInt(3600, 200_000));
+        }
+        assertThat(replay(file(seconds.stream()))).startsWith("300 saved");
+        assertThat(stream.clock.nowMs()).isLessThan(WALL * 1000);
+    }
+
+    @Test
+    void aTablesClockStartsAtItsOldestRow() {
+        Timeline timeline = new Timeline(WALL * 1000, true);
+        Stream.of(-200_000_000L, 0L, 1L, 2L, 3L).forEach(second -> timeline.add((START + second) * 1000));
+        assertThat(timeline.span(null, 10_000, null))
+                .extracting(Timeline.Span::firstMs)
+                .isEqualTo((START - 200_000_000) * 1000);
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class PipeTest {
     private final List<List<String>> chunks = new ArrayList<>();
+    private int unreported;
 
     @Test
     void rowsThatComeTogetherGoTogetherAndWaitForNoOthers() throws Exception {
@@ -43,6 +44,13 @@ class PipeTest {
         assertThat(chunks).containsExactly(List.of("2:a"));
     }
 
+    @Test
+    void verdictsAreCollectedWhileTheWriterPauses() throws Exception {
+        unreported = 3;
+        read(Format.CSV, "ts,id,load\n1,a,1\n");
+        assertThat(unreported).isZero();
+    }
+
     /** The writer pauses after each piece. */
     private void read(Format format, String... pieces) throws IOException, InterruptedException {
         InputStream before = System.in;
@@ -58,6 +66,12 @@ class PipeTest {
                         .mapToObj(row ->
                                 chunk.lineOfRow()[row] + ":" + chunk.readings().strings(1)[row])
                         .toList());
+            }
+
+            @Override
+            public boolean idle() {
+                unreported = Math.max(0, unreported - 1);
+                return unreported > 0;
             }
 
             @Override

@@ -18,6 +18,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,31 @@ class RefusedFileTest {
     void aRowWithNoTimeOrValuesStillHasNone() throws IOException {
         load(load("home,feeder,fuse\n1x,,\n").replace(",1x,", ",1,"));
         assertThat(saved).containsExactly("7 1 null null");
+    }
+
+    @Test
+    void correctingTheRefusedRowsOfARandomFileGivesWhatACleanOneDoes() throws IOException {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            boolean timed = random.nextBoolean();
+            StringBuilder rows = new StringBuilder(timed ? "since," : "").append("home,feeder,fuse\n");
+            for (int home = 0; home < 20; home++) {
+                String values = List.of("a,1", ",", "a,", ",2.5", "Süd,77").get(random.nextInt(5));
+                rows.append(timed ? "2," : "")
+                        .append(home)
+                        .append(random.nextInt(4) == 0 ? "~," : ",")
+                        .append(values)
+                        .append('\n');
+            }
+            String text = rows.toString().replace(',', ",;\t".charAt(random.nextInt(3)));
+            load(text.replace("~", ""));
+            List<String> clean = List.copyOf(saved);
+            saved.clear();
+            String refused = load(load(Format.CSV, text.getBytes(ISO_8859_1)).replace("~", ""));
+            load(refused.replace(",,77,", ",Süd,77,"));
+            assertThat(saved).hasSize(20).containsExactlyInAnyOrderElementsOf(clean);
+            saved.clear();
+        }
     }
 
     private String load(String csv) throws IOException {

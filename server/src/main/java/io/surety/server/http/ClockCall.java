@@ -25,9 +25,10 @@ record ClockCall(Gateway gateway) {
         Long nowMs = timeMs(body, "now");
         Long sealMs = timeMs(body, "seal");
         Long closeMs = timeMs(body, "close");
+        Long limitMs = timeMs(body, "not_past");
         ClockMove.Progress load = load(body);
         boolean moves = nowMs != null || sealMs != null;
-        if (closeMs != null ? moves : !moves && load == null) {
+        if (closeMs != null ? moves : limitMs != null || (!moves && load == null)) {
             throw Parameters.bad(SHAPE);
         }
         ClockMove move = new ClockMove(nowMs, sealMs == null ? null : Math.floorDiv(sealMs, 1000), load);
@@ -37,15 +38,16 @@ record ClockCall(Gateway gateway) {
                         ticket -> closeMs == null
                                 ? gateway.moveClock(request.name(), move, ticket)
                                         .thenApply(Reply::ok)
-                                : closeWindows(request.name(), StreamSchema.slideOf(closeMs), load, ticket));
+                                : closeWindows(request.name(), StreamSchema.slideOf(closeMs), limitMs, load, ticket));
     }
 
     /** Seals as far as each task that is made from the stream needs for its first result that holds a slide. */
     private CompletableFuture<Reply> closeWindows(
-            String stream, long slide, ClockMove.@Nullable Progress load, Ticket ticket) {
+            String stream, long slide, @Nullable Long limitMs, ClockMove.@Nullable Progress load, Ticket ticket) {
         return gateway.manifest().thenCompose(manifest -> {
             long windowEnd = FirstResults.latest(manifest, stream, slide);
-            return gateway.moveClock(stream, new ClockMove(null, windowEnd, load), ticket)
+            long seal = limitMs == null ? windowEnd : Math.min(windowEnd, Math.floorDiv(limitMs, 1000));
+            return gateway.moveClock(stream, new ClockMove(null, seal, load), ticket)
                     .thenApply(state ->
                             Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));
         });

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every row gets a verdict, and none is saved as another reading than was meant. */
 class RowShapesTest {
@@ -89,6 +90,18 @@ class RowShapesTest {
         assertThat(read(CSV, "note,zip,id,load\nnew,80331,1,2\n")).containsExactly("2000");
         constants = Map.of("ts", "now");
         assertThat(read(CSV, text)).containsExactly("2000");
+    }
+
+    @Test
+    @ExpectedToFail("A message's reader has no clock by which to choose the hour")
+    void aDevicesLocalTimeIsReadWhileTheHourRepeats() throws IOException {
+        StreamSchema schema = ManifestCompiler.compile(
+                        STREAM.formatted("", ", time_zone: Europe/Berlin"), new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .schema();
+        byte[] message = "ts,id,load\n2027-10-31T02:30:00,1,1\n".getBytes(UTF_8);
+        assertThat(new Messages(schema).read(CSV, message, 9).invalid()).isEmpty();
     }
 
     /** Each row's values after its key. The text has ' for each ". */

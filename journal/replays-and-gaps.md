@@ -1,0 +1,15 @@
+# A replay shut out the rows that it said to load again (B69)
+
+**Found by** independent tests of senders and of tables.
+
+**How it showed.** 48 rows beyond a gap were `late` on the advised second load. A price that had stood since 2019 was refused for good.
+
+**Cause.** A window of 30 days was closed over the first, and the clock started after the second.
+
+**Fix.** Closing stops before the first row that was not followed. A table's clock starts at its oldest row since 1970.
+
+**Not chosen.** The same start for streams: the manual promises to refuse a meter whose clock was never set. Their old rows still need `--max-gap-days` on the first load.
+
+**Cost.** That window stays open.
+
+**Test.** `LoadTest.aLongWindowDoesNotSealTheRowsBeyondAGap` and `aTablesClockStartsAtItsOldestRow`.
