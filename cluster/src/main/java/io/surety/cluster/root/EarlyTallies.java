@@ -94,7 +94,7 @@ record EarlyTallies(
                 }
                 continue;
             }
-            ResultHeader.Inherited known = lastKnown(number, last);
+            ResultHeader.Inherited known = lastKnown(owners.get(index), last);
             if (known == null) {
                 return Optional.empty();
             }
@@ -118,9 +118,13 @@ record EarlyTallies(
     }
 
     /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */
-    private ResultHeader.@Nullable Inherited lastKnown(int partition, ResultHeader.Coverage last) {
-        ResultHeader.Inherited reported = rows.lastKnown(partition);
-        ResultHeader.Inherited decided = last.legacyOf(reported == null ? partition : reported.ancestor());
+    private ResultHeader.@Nullable Inherited lastKnown(PartitionEntry partition, ResultHeader.Coverage last) {
+        ResultHeader.Inherited reported = rows.lastKnown(partition.number());
+        ResultHeader.Inherited decided = last.legacyOf(reported == null ? partition.number() : reported.ancestor());
+        if (decided == null && partition.parent() != null && last.silent().rows() > 0) {
+            // At a child's first result, that header has them under its parent.
+            decided = last.legacyOf(partition.parent().number());
+        }
         return reported == null || (decided != null && decided.rows() > reported.rows()) ? decided : reported;
     }
 }
