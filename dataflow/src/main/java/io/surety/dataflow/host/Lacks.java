@@ -2,13 +2,16 @@ package io.surety.dataflow.host;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What work on this node waits for, in heap, disk or keys. The controller finds the tasks that it holds up. Any loop may call. */
 public final class Lacks {
-    private final Map<Note, String> causes = new LinkedHashMap<>();
+    /** Replaced whole at each change, so that no loop waits for another. */
+    private final AtomicReference<Map<Note, String>> causes = new AtomicReference<>(new LinkedHashMap<>());
 
     /** Takes the id of the task, counts, vertex or stream that the work is for. */
     public Note note(long ownerId) {
@@ -16,16 +19,16 @@ public final class Lacks {
     }
 
     /** Each owner's oldest. */
-    public synchronized SortedMap<Long, String> byOwner() {
+    public SortedMap<Long, String> byOwner() {
         SortedMap<Long, String> oldest = new TreeMap<>();
-        causes.forEach((note, cause) -> oldest.putIfAbsent(note.ownerId, cause));
+        causes.get().forEach((note, cause) -> oldest.putIfAbsent(note.ownerId, cause));
         return oldest;
     }
 
     /** Where one piece of work says what it lacks. Used on its loop. */
     public final class Note {
         private final long ownerId;
-        private boolean lacking;
+        private @Nullable String noted;
 
         private Note(long ownerId) {
             this.ownerId = ownerId;
@@ -33,16 +36,18 @@ public final class Lacks {
 
         /** Takes words that can follow "waiting for", or null once the work goes on or is gone. */
         public void set(@Nullable String cause) {
-            if (lacking || cause != null) {
-                lacking = cause != null;
-                synchronized (Lacks.this) {
-                    causes.compute(this, (_, _) -> cause);
-                }
+            if (!Objects.equals(noted, cause)) {
+                noted = cause;
+                causes.updateAndGet(before -> {
+                    Map<Note, String> after = new LinkedHashMap<>(before);
+                    after.compute(this, (_, _) -> cause);
+                    return after;
+                });
             }
         }
 
         public boolean isSet() {
-            return lacking;
+            return noted != null;
         }
     }
 }
