@@ -10,6 +10,6 @@
 
 **Not chosen.** Reading `{..}{..}` on one line too: that refusal tells of dropped line ends, and keeps the whole line.
 
-**Cost.** An object whose first line ends at a colon, with a whole nested object on the next, is now refused.
+**Undone in part.** At first a line that ended at a colon counted as cut too. An independent test of the fix showed that valid JSON was then refused, and its nested object saved in its place. That was worse, so a line that is cut just after a colon still hides further-indented ones (`norDoesOneThatWasCutAfterAColon`, marked).
 
 **Test.** `RowShapesTest.indentedObjectsMayTouch` and `aCutLineHidesNoneThatAreIndentedFurther`.

@@ -60,6 +60,8 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     /** How deep the parser is in the current row; 0 between rows. */
     private int depth;
 
+    private boolean awaitsValue;
+
     private long rowLine;
     private int rowIndent;
     private int member;
@@ -136,6 +138,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     private void takeMembers(JsonToken first) {
         for (JsonToken token = first; token != JsonToken.NOT_AVAILABLE; token = parser.nextToken()) {
             takeMember(token);
+            awaitsValue = token == JsonToken.PROPERTY_NAME;
             int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
             JsonToken next = deeper == 0 && arrayLine == 0 ? parser.nextToken() : JsonToken.NOT_AVAILABLE;
             if (next == JsonToken.START_OBJECT && rowLine < line) {
@@ -276,6 +279,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     /** Whether this is a whole object after a line that broke off among its members, and not the inside of that one. */
     private boolean followsCutLine() {
         return depth > 0
+                && !awaitsValue
                 && arrayLine == 0
                 && rowLine == line - 1
                 && !parser.streamReadContext().inArray()

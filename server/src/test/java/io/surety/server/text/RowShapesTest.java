@@ -48,10 +48,22 @@ class RowShapesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'ts':1,", "{'ts':", "{'ts"})
+    @ValueSource(strings = {"{'ts':1,", "{'ts"})
     void aCutLineHidesNoneThatAreIndentedFurther(String cut) throws IOException {
         assertThat(read(NDJSON, cut + "\n {'ts':1,'id':1,'load':1}".repeat(3)))
                 .containsExactly("invalid", "1000", "1000", "1000");
+    }
+
+    @Test
+    @ExpectedToFail("the next line is taken for the missing value, and the rest for the same row")
+    void norDoesOneThatWasCutAfterAColon() throws IOException {
+        aCutLineHidesNoneThatAreIndentedFurther("{'ts':");
+    }
+
+    @Test
+    void anObjectOnTheLineAfterItsNameIsNoRow() throws IOException {
+        assertThat(read(NDJSON, "{'ts':1,'id':1,'load':2,'previous':\n {'ts':1,'id':1,'load':1}\n}"))
+                .containsExactly("2000");
     }
 
     @Test
