@@ -85,6 +85,21 @@ final class Syntax {
     }
 
     String spell() throws SQLException {
-        return tree.equals(original) ? sql : sandbox.spell(tree);
+        if (tree.equals(original)) {
+            return sql;
+        }
+        // DuckDB spells a constant without its type, so 7. would become an integer, and 1e9 a decimal.
+        JsonNode typed = tree.deepCopy();
+        for (JsonNode constant : Plans.within(typed)
+                .filter(node -> is(node, "class", "CONSTANT"))
+                .toList()) {
+            JsonNode type = constant.at("/value/type");
+            if (is(type, "id", "DOUBLE")) {
+                replace(constant, "it::double");
+            } else if (is(type, "id", "DECIMAL") && type.at("/type_info/scale").asInt(0) == 0) {
+                replace(constant, "it::decimal(" + type.at("/type_info/width").asInt() + ", 0)");
+            }
+        }
+        return sandbox.spell(typed);
     }
 }
