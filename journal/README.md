@@ -413,3 +413,95 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A command lost output to a non-blocking pipe, and exited with 0](non-blocking-output.md)
 - [Any user could read a data directory](private-data-directory.md)
 - [An old disk had refusals counted twice](refusals-counted-twice.md)
+
+### Found in 0.3.0
+
+- [A COUNT(*) of zero](a-count-of-zero.md)
+- [A row with a field too many was saved shifted (B33)](a-field-too-many.md)
+- [A task and its namesake](a-task-and-its-namesake.md)
+- [A key's readings were dated out of order](arrival-order.md)
+- [What arrival times still get wrong](arrival-still-open.md)
+- [`--auto-sequence` dropped the rows of a one-line array](auto-sequence-in-arrays.md)
+- [A broadcast join ran every node out of heap (B48)](broadcast-table-heap.md)
+- [`keys: silent` broke a short ceiling while a partition was down (B79)](ceiling-with-a-lost-partition.md)
+- [B18: a reader overstated its coverage](coverage-of-a-reader.md)
+- [B17, J73: homes with no known rows counted as nothing](coverage-of-unknown-rows.md)
+- [B26: CSV results dropped the gap](csv-without-gap.md)
+- [The dashboard hid trouble, or showed the wrong task (B94, B26)](dashboard-that-hid-trouble.md)
+- [A CSV with commas read `1.500` as 1.5 beside `"700,5"`](decimal-commas-among-commas.md)
+- [A stopped task's keys stopped a task of higher priority (B52)](derived-keys-heap.md)
+- [B19: an exact task gave approximate results](exact-reader-of-approximate-history.md)
+- [The example bridge replayed retained messages, and stayed with a silent node](example-bridge.md)
+- [A failed load of a table undid a later change (B32)](failed-table-loads.md)
+- [Filters that print alike](filters-that-print-alike.md)
+- [The first homes of an outage lost their backlog (B56, J6)](first-homes-of-an-outage.md)
+- [A new cluster's control nodes ignored zones (B73)](founders-and-zones.md)
+- [B25: a gap ended before the lost readings did](gap-and-ahead.md)
+- [B24: a join had no gap, or a false one](gaps-of-joins.md)
+- [A damaged gzip file left wrong values](gzip-is-checked-first.md)
+- [What holds still guess](holds-that-guess.md)
+- [An import's 4,000,001st key halted every node (B46)](imports-past-the-key-limit.md)
+- [B22: a join flipped between two versions of its table](join-with-two-tables.md)
+- [Joins that double](joins-that-double.md)
+- [Indented JSON objects after `}{` got no verdict](json-objects-that-touch.md)
+- [No node started without `posix_fadvise` (B53)](missing-fadvise.md)
+- [MQTT refusals that were cut short, hidden or told too widely](mqtt-refusals-untold.md)
+- [A new home's row lacked readings after a split in a hold (B16)](newcomer-after-a-split.md)
+- [Old devices were refused once a mapping named an appended column (B64)](old-devices-and-csv-mappings.md)
+- [An outage that spreads was never held (B58)](outage-that-spreads.md)
+- [Partial sums that wrapped](partial-sums-that-wrapped.md)
+- [A node that woke saved messages again, and dropped others](paused-mqtt-node.md)
+- [B20: a restored reader had rows of a result that was decided again](reader-ahead-of-its-backup.md)
+- [B21: after a removal, a reader called approximate values exact](reader-ahead-of-the-control-log.md)
+- [A pipe's last refusals were never reported (B88)](refusals-of-a-quiet-pipe.md)
+- [A file of refused rows settled a doubtful number](refused-rows-keep-doubts.md)
+- [A table's file of refused rows deleted keys (B6)](refused-rows-read-back.md)
+- [On low disks a task that regroups stopped (B74)](regrouping-on-low-disks.md)
+- [A PUBREL and a resend passed each other](release-and-resend.md)
+- [B7: `remove` named no loss, and readings were lost](remove-hid-its-loss.md)
+- [A replay shut out the rows that it said to load again (B69)](replays-and-gaps.md)
+- [A replay put the clock past the wall (B68)](replays-and-the-present.md)
+- [A restarted replica parted from the others (B1)](replicas-that-part.md)
+- [A resend counted twice after a change of mapping or token](resend-under-another-mapping.md)
+- [B23: a restore revived a task that was stopped for its plan](restore-revived-a-wrong-plan.md)
+- [A source by row assumed what its topic held (B37)](rows-assumed-their-topic.md)
+- [The rows of an unread INTEGRAL](rows-of-an-unread-integral.md)
+- [Records by row repeated a field's name (B38)](rows-repeated-a-name.md)
+- [B95: salvage refused copies from after a split](salvage-after-a-split.md)
+- [A second outage was not held (B59)](second-outage.md)
+- [MQTT sessions were full at 42% of their stated room](sessions-full-early.md)
+- [A session that its client had ended swallowed a reading](sessions-that-did-not-end.md)
+- [A silence that began within a second (B57)](silence-within-a-second.md)
+- [A binary record's null could be saved as its default (J22)](sink-binary-defaults.md)
+- [The sink saved wrapped numbers, and dates on the wrong day (B35)](sink-converted-values.md)
+- [A record that lost its value passed for a tombstone (B5)](sink-false-tombstones.md)
+- [The sink saved only a record's first line (B4)](sink-lost-lines.md)
+- [Healthy slow homes were withheld (B77)](slow-homes-in-doubt.md)
+- [A table's rows from a slow pipe were all late (B67)](slow-pipes-into-tables.md)
+- [A small replica that catches up can pass its budget (J53, open)](small-replica-replay.md)
+- [The source skipped results before its first record](source-first-offset.md)
+- [Three splits on a full heap ended a node (B49)](splits-that-do-not-fit.md)
+- [Hours merged when the clocks changed (B44)](sql-clock-changes.md)
+- [A rewritten SQL query changed its constants' types](sql-constants-lost-their-types.md)
+- [The SQL port rounded decimals where they met (B40)](sql-decimals-that-meet.md)
+- [Queries reached into expired results with no error (B41)](sql-expired-ranges.md)
+- [Dividing by a parameter truncated (B43)](sql-parameter-types.md)
+- [Statements and scans outlived their task (B42)](sql-replaced-tasks.md)
+- [Causes that could fail CI now and then (J78)](steadier-ci.md)
+- [A task that read another filled every disk (B51)](steps-that-fill-the-disk.md)
+- [B71, J12: the steps for two lost machines left a stream stuck](stuck-after-a-removal.md)
+- [The type of a joined key](the-type-of-a-joined-key.md)
+- [Tickets for calls that hash alike](tickets-for-calls-that-hash-alike.md)
+- [A sender needed the admin token for a ticket (B55)](tickets-for-senders.md)
+- [A table's file lost its times (B34)](times-under-another-name.md)
+- [A tombstone deleted another row, or none](tombstone-keys.md)
+- [A join to an unstarted table kept all history (B75)](unstarted-table-keeps-history.md)
+- [A changed webhook's old delivery came after its new one (B39)](webhook-changes-in-order.md)
+- [A webhook left out changed globals](webhook-globals.md)
+- [A webhook's header lost its accents (B93)](webhook-header-accents.md)
+- [Webhooks stalled on ordinary receivers (B84)](webhook-http-client.md)
+- [Slow receivers ran a node out of heap (B50)](webhooks-kept-their-lines.md)
+- [A stopped task was `running`, and blamed a value range (B89)](what-a-task-waits-for.md)
+- [Reading a wide task ran every node out of heap (B47)](wide-input-of-a-task.md)
+- [Wrong plans of 0.3.0](wrong-plans-of-0.3.0.md)
+- [YAML aliases](yaml-aliases.md)
