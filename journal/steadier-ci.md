@@ -7,7 +7,7 @@
 | When a shell ends, the kernel sends SIGHUP to each process group that it leaves orphaned with a stopped member. The audit's nodes shared their caller's group, and the audit pauses them. | Each node has its own session. The sandbox still ends them all. |
 | Eight fault clusters reserved two or three cores each, where the manual asks for five. The tests reserved seven, and ran on ten. | Five, and ten. The browser and release stages get five too. The cores are reserved and not pinned: pinning would change how the JVMs size themselves, and so the workload. |
 | `surety train` ran amid other stages, against a deadline. | It runs first, alone. |
-| `RealCluster`, `KillsIT` and `RowMapTest` drew a new seed in every run. | The seed is 1, unless `surety.test.seed` gives another. None of them was failing. |
+| `RealCluster` and `RowMapTest` drew a new seed in every run. | The seed is 1, unless `surety.test.seed` gives another. Neither was failing. `KillsIT` keeps its new seeds: a second reader objected that it is a fault test. |
 
 No limit, duration or audit seed changed. The price is a longer run.
 

@@ -95,7 +95,7 @@ class KillsIT {
 
     @Test
     void nothingIsLostAndNothingCountsTwice(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        long seed = Long.getLong("surety.test.seed", 1);
+        long seed = Long.getLong("surety.test.seed", new Random().nextInt());
         System.out.println("surety.test.seed=" + seed);
         Random random = new Random(seed);
         deployment = new Deployment(dir);
