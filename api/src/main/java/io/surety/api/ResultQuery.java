@@ -31,9 +31,15 @@ public record ResultQuery(
      * @param clusterId that of the node, under which progress lines name the task
      * @param taskId the task that the name must still stand for, or null for any
      * @param progress whether to send the lines that say where to resume
+     * @param leaps whether to send only the ends of a run of idle, empty results. Unlike with skipEmpty, no change of the
+     *     globals is missed.
      */
-    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress, boolean leaps) {
         public static final Tracking NONE = new Tracking(0, null, false);
+
+        public Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+            this(clusterId, taskId, progress, false);
+        }
     }
 
     /** A query with its task's priority. */

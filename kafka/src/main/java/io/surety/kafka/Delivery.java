@@ -65,7 +65,13 @@ final class Delivery {
     /** The letters that have been started, and are not known to be written. */
     private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
-    Delivery(Collection<SinkRecord> given, StreamSchema schema, RecordText.Form form, Offsets offsets, Sender sender) {
+    Delivery(
+            Collection<SinkRecord> given,
+            StreamSchema schema,
+            RecordText.Form form,
+            TableOrder order,
+            Offsets offsets,
+            Sender sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
@@ -79,7 +85,7 @@ final class Delivery {
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
             } else {
-                read(index, form, messages);
+                read(index, form, order, messages);
             }
         }
         verdicts = send();
@@ -231,7 +237,7 @@ final class Delivery {
         return true;
     }
 
-    private void read(int index, RecordText.Form form, Messages messages) {
+    private void read(int index, RecordText.Form form, TableOrder order, Messages messages) {
         try {
             Defaults defaults = new Defaults(records.get(index), form.stages());
             Object value = records.get(index).value();
@@ -268,6 +274,14 @@ final class Delivery {
                             Verdict.INVALID,
                             "column " + garbled
                                     + ": has U+FFFD, which the converter may have put for bytes that are not text: use ByteArrayConverter");
+                    continue;
+                }
+                if (readings.schema().ofTable() && !order.admit(records.get(index), chunk.readings(), reading)) {
+                    refuse(
+                            index,
+                            chunk.rowOfReading()[reading],
+                            Verdict.CONFLICT,
+                            "it follows a tombstone, but its time is not past that record's timestamp, so its key stays deleted");
                     continue;
                 }
                 recordOf[readings.size()] = index;

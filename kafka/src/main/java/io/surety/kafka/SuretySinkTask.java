@@ -33,6 +33,7 @@ public final class SuretySinkTask extends SinkTask {
 
     private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, Backlog backlog) {}
 
+    private final TableOrder order = new TableOrder();
     private @Nullable Started started;
     private @Nullable SuretyClient client;
     private @Nullable LeasedWriter writer;
@@ -103,6 +104,7 @@ public final class SuretySinkTask extends SinkTask {
                             records,
                             writer.writer().schema(),
                             task.settings().form(),
+                            order,
                             task.offsets(),
                             Sender.of(writer)));
         }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The source's records by row, at a node with a script of results. */
@@ -138,6 +140,48 @@ class ByRowTest {
                         Stream.of(complete(Map.of(2, 20)), LAST))
                 .toList();
         assertThat(changes(run(null))).hasSizeLessThan(20).endsWith("2=20", "1=12", "9=90", "2=");
+    }
+
+    @Test
+    @ExpectedToFail("the topic's keys are known only from a result that has expired")
+    void aRestartGoesOnWhileEveryUnwrittenResultIsRetained() throws InterruptedException {
+        Map<String, Object> offset = new HashMap<>(run(null).get(4).sourceOffset());
+        oldest = 1;
+        assertThat(changes(run(offset))).contains("2=");
+    }
+
+    @Test
+    void aConsumerEndsWithTheTrueRowsThroughRandomRestartsAndNewTopics() throws InterruptedException {
+        Random random = new Random(1);
+        for (int round = 0; round < 20; round++) {
+            List<Result> script = new ArrayList<>();
+            for (int end = 0; end < 12; end++) {
+                Map<Integer, Integer> loads = new HashMap<>();
+                random.ints(random.nextInt(6), 1, 6).forEach(home -> loads.put(home, random.nextInt(3)));
+                Set<Integer> withheld = random.nextInt(3) == 0 ? Set.of(random.nextInt(1, 6)) : Set.of();
+                loads.keySet().removeAll(withheld);
+                script.add(random.nextInt(8) == 0 ? FAILURE : new Result(loads, withheld));
+            }
+            script.add(LAST);
+            results = script;
+            Map<Object, SourceRecord> compacted = new HashMap<>();
+            Map<String, Object> offset = null;
+            for (int crashes = 3; crashes >= 0; crashes--) {
+                if (random.nextInt(3) == 0) {
+                    topicName += "+";
+                    compacted.clear();
+                }
+                List<SourceRecord> records = run(offset);
+                for (SourceRecord record :
+                        crashes == 0 ? records : records.subList(0, random.nextInt(records.size()))) {
+                    compacted.compute(record.key(), (_, _) -> record.value() == null ? null : record);
+                    offset = new HashMap<>(record.sourceOffset());
+                }
+            }
+            assertThat(changes(List.copyOf(compacted.values())))
+                    .as("round %d", round)
+                    .containsExactlyInAnyOrder("1=12", "9=90");
+        }
     }
 
     @Test

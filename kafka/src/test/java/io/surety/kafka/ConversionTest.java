@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -19,6 +20,7 @@ import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.transforms.ExtractField;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records that have been through Connect's own JsonConverter and ExtractField. */
 class ConversionTest {
@@ -111,6 +113,25 @@ class ConversionTest {
         }
         assertThat(new Sink(TABLE, Map.of()).put(raw(new byte[] {'a', (byte) 0xE9}, null)).letters)
                 .hasSize(1);
+    }
+
+    @Test
+    void aTombstoneAndItsRowsKeepTheirOrderOrGetALetter() {
+        Sink rounded = new Sink(TABLE, Map.of()).put(change(0, ROW, 600), change(1, null, 700));
+        assertThat(rounded.saved).containsExactly("a@1000=5", "a@1001=deleted");
+        Sink cut = new Sink(TABLE, Map.of()).put(change(0, null, 1100)).put(change(1, ROW, 1200));
+        assertThat(cut.letters).singleElement().asString().contains("follows a tombstone");
+    }
+
+    @Test
+    @ExpectedToFail("a task knows only the rows that it has sent itself")
+    void aTombstoneFollowsItsRowAcrossARestart() {
+        new Sink(TABLE, Map.of()).put(change(0, ROW, 600));
+        assertThat(new Sink(TABLE, Map.of()).put(change(1, null, 700)).saved).containsExactly("a@1001=deleted");
+    }
+
+    private static SinkRecord change(long offset, String row, long timeMs) {
+        return new SinkRecord("in", 0, null, "a", null, bytes(row), offset, timeMs, TimestampType.CREATE_TIME);
     }
 
     @Test

@@ -38,7 +38,12 @@ final class Reader {
         this.slides = slides;
         this.queue = queue;
         this.onChange = onChange;
-        this.sum = wantsChanges() && (query.step() > 1 || query.skipEmpty()) ? new NetChanges() : null;
+        this.sum = wantsChanges()
+                        && (query.step() > 1
+                                || query.skipEmpty()
+                                || query.tracking().leaps())
+                ? new NetChanges()
+                : null;
     }
 
     /** The first result that it has neither queued nor skipped. */
@@ -130,6 +135,9 @@ final class Reader {
             startFrom(result.windowEnd());
             holdsRows = wantsChanges() && !skippable;
             slides.countSent();
+            if (query.tracking().leaps() && rows.isEmpty() && result.isComplete()) {
+                slides.skipToLastBefore(result.nextChange());
+            }
             onChange.run();
         }
         if (isDone() || queue.isFull()) {

@@ -112,7 +112,7 @@ final class Sender implements Runnable {
                     List.of(),
                     false,
                     HashRange.ALL,
-                    new ResultQuery.Tracking(gateway.clusterId(), duty.taskId(), false));
+                    new ResultQuery.Tracking(gateway.clusterId(), duty.taskId(), false, true));
             Subscription subscription = open(query);
             try {
                 // One that has passed no result may wait long for its first.
@@ -138,6 +138,8 @@ final class Sender implements Runnable {
         private void take(ResultLine line, boolean whole, Subscription source)
                 throws InterruptedException, Undelivered {
             boolean news = whole || line.namesRows() || !line.standing().equals(standing);
+            // Results that are left out after the first were idle, and did not expire.
+            boolean first = standing == null;
             standing = line.standing();
             headStart = 0;
             long owed = cursor.owedFrom();
@@ -145,7 +147,7 @@ final class Sender implements Runnable {
                 noteReadable();
                 return;
             }
-            Webhooks.Missed missed = duty.missedBefore(cursor, line.windowEnd());
+            Webhooks.Missed missed = first ? duty.missedBefore(cursor, line.windowEnd()) : null;
             if (news) {
                 deliver(line, whole, missed, source);
             }
