@@ -505,3 +505,4 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Reading a wide task ran every node out of heap (B47)](wide-input-of-a-task.md)
 - [Wrong plans of 0.3.0](wrong-plans-of-0.3.0.md)
 - [YAML aliases](yaml-aliases.md)
+- [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)
