@@ -44,6 +44,14 @@ final class ResultPrinter {
         };
     }
 
+    /** For a subscription to changes, in which any line may be whole. */
+    String renderChanges(String json, boolean whole) {
+        if (format == Format.JSON) {
+            return render(json.substring(0, json.lastIndexOf('}')) + ",\"whole\":" + whole + "}");
+        }
+        return render(json) + (whole ? "  whole: replaces all earlier rows\n" : "");
+    }
+
     private String csv(JsonNode result) {
         List<List<String>> lines = new ArrayList<>();
         if (!csvHeaderWritten) {

@@ -37,7 +37,10 @@ final class ResultsCommand implements Callable<Integer> {
     @Option(names = "--step", paramLabel = "N", description = "Every Nth second only.")
     long step = 1;
 
-    @Option(names = "--rows", paramLabel = "MODE", description = "all (the default), changes or none.")
+    @Option(
+            names = "--rows",
+            paramLabel = "MODE",
+            description = "all (the default), changes or none. Among changes, a result marked whole replaces all rows.")
     Results.RowMode rows = Results.RowMode.ALL;
 
     @Option(
@@ -76,7 +79,11 @@ final class ResultsCommand implements Callable<Integer> {
                     break;
                 }
                 any = true;
-                System.out.print(printer.render(line.get().json()));
+                String json = line.get().json();
+                System.out.print(
+                        rows == Results.RowMode.CHANGES
+                                ? printer.renderChanges(json, line.get().whole())
+                                : printer.render(json));
             }
         }
         if (!any) {

@@ -13,6 +13,17 @@ class ResultPrinterTest {
              "columns": ["name", "total"], "rows": [["a,\\"b", 123456789012345678.901], ["c", null]]}""";
 
     @Test
+    void aLineOfChangesSaysWhetherItReplacesAllRows() {
+        ResultPrinter json = new ResultPrinter(Format.JSON, 0);
+        assertThat(json.renderChanges("{\"rows\":[[1.10]]}", true)).isEqualTo("{\"rows\":[[1.10]],\"whole\":true}\n");
+        assertThat(json.renderChanges("{\"rows\":[]}", false)).isEqualTo("{\"rows\":[],\"whole\":false}\n");
+
+        ResultPrinter table = new ResultPrinter(Format.TABLE, 1);
+        assertThat(table.renderChanges(RESULT, true)).endsWith("  whole: replaces all earlier rows\n");
+        assertThat(table.renderChanges(RESULT, false)).isEqualTo(table.render(RESULT));
+    }
+
+    @Test
     void csvShowsAGap() {
         assertThat(new ResultPrinter(Format.CSV, 0)
                         .render(RESULT.replace("\"degraded\"", "\"gap\": [7, 9], \"degraded\"")))

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
@@ -61,8 +62,13 @@ final class Outbox {
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
     private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
+    /** Those of them that no flush waits for. */
+    private final Set<MergedBatch> unawaited = new LinkedHashSet<>();
     /** The partitions that have had a batch queued or hurried since the dispatcher last asked. */
     private final Set<Integer> stirred = new LinkedHashSet<>();
+
+    /** The first failure that no flush has waited for, kept for the next. */
+    private @Nullable CompletableFuture<Void> unreported;
 
     private volatile Layout layout;
     private boolean closed;
@@ -168,6 +174,7 @@ final class Outbox {
         room.take(fresh.heapBytes());
         backlog.batches.add(fresh);
         unanswered.add(fresh);
+        unawaited.add(fresh);
         stirred.add(backlog.partition);
         return fresh;
     }
@@ -225,12 +232,16 @@ final class Outbox {
         queueOf(partition).clear();
     }
 
-    /** Hurries everything added so far, and returns a future for its answers. */
+    /** Hurries everything added so far, and returns a future for its answers and for any unreported failure. */
     synchronized CompletableFuture<Void> sealAll() {
         unanswered.forEach(MergedBatch::seal);
         stirred.addAll(unsent.keySet());
-        return CompletableFuture.allOf(
-                unanswered.stream().map(batch -> batch.answered).toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<?>[] answers = Stream.concat(
+                        Stream.ofNullable(unreported), unanswered.stream().map(batch -> batch.answered))
+                .toArray(CompletableFuture<?>[]::new);
+        unreported = null;
+        unawaited.clear();
+        return CompletableFuture.allOf(answers);
     }
 
     synchronized void close() {
@@ -258,6 +269,9 @@ final class Outbox {
 
     private synchronized void forget(MergedBatch batch) {
         unanswered.remove(batch);
+        if (unawaited.remove(batch) && unreported == null && batch.answered.isCompletedExceptionally()) {
+            unreported = batch.answered;
+        }
         room.calledBack(batch.heapBytes());
         notifyAll();
     }

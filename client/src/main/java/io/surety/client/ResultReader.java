@@ -129,7 +129,8 @@ final class ResultReader implements Runnable {
     private void follow(URI node) throws IOException, InterruptedException {
         // A node that starts after the base does not know that the program holds rows, which an empty result removes.
         Long base = base();
-        boolean oneResult = query.skipEmpty() && base != null && Objects.equals(position, query.after(base));
+        boolean oneResult =
+                query.skipEmpty() && base != null && position != null && position > base && !sequence.lastWasEmpty();
         HttpURLConnection http = (HttpURLConnection) (oneResult ? query.keepingEmpty() : query)
                 .uri(node, sequence.taskId(), position)
                 .toURL()

@@ -27,6 +27,7 @@ final class ResultSequence {
     private @Nullable Long next;
     private @Nullable Long last;
     private @Nullable Long start;
+    private boolean lastWasEmpty;
     private long count;
     private long servedNs = System.nanoTime();
     private @Nullable Long refusedSinceNs;
@@ -99,6 +100,11 @@ final class ResultSequence {
         return last;
     }
 
+    /** With {@code skipEmpty}, whether the last line shows that an empty result would have nothing to remove. */
+    synchronized boolean lastWasEmpty() {
+        return lastWasEmpty;
+    }
+
     /** Two connections that each start at their node's newest result could leave a gap, so a spare waits for the first. */
     synchronized void awaitStart() throws InterruptedException {
         while (next == null && !ended) {
@@ -128,6 +134,7 @@ final class ResultSequence {
         if (!ended && isNew(line)) {
             unread.add(line);
             last = line.windowEnd();
+            lastWasEmpty = query.skipEmpty() && isEmpty(line);
             next = query.after(last);
             ended = ++count == query.limit() || query.endsBefore(next);
             notifyAll();
@@ -180,6 +187,13 @@ final class ResultSequence {
     synchronized void close() {
         unread.clear();
         end(null);
+    }
+
+    /** Neither text can occur inside a string, where quotes are escaped. */
+    private static boolean isEmpty(Results.Line line) {
+        return line.whole()
+                && line.json().contains("\"rows\":[]")
+                && !line.json().contains("\"complete\":false");
     }
 
     private boolean isNew(Results.Line line) {

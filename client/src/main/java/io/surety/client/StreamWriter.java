@@ -59,7 +59,7 @@ public final class StreamWriter implements AutoCloseable {
     /**
      * Waits until the future of every earlier send is complete. Do not call it from a callback of one.
      *
-     * @throws SuretyException if any of those that it waited for failed
+     * @throws SuretyException if any of those failed, unless an earlier flush has reported that
      */
     public void flush() {
         CompletableFuture<Void> answered = outbox.sealAll();

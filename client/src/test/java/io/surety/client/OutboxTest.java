@@ -122,6 +122,30 @@ class OutboxTest {
         assertThat(flushed.exceptionNow()).hasMessageContaining("gave up");
     }
 
+    @Test
+    void theNextFlushReportsASendThatHadAlreadyFailed() {
+        send(1);
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+        send(1);
+        CompletableFuture<Void> flushed = outbox.sealAll();
+        assertThat(flushed).isNotDone();
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+
+        assertThat(flushed).isCompletedExceptionally();
+        assertThat(flushed.exceptionNow()).hasMessageContaining("gave up");
+        assertThat(outbox.sealAll()).isCompleted();
+    }
+
+    @Test
+    void aFailureThatAFlushWaitedForIsNotReportedAgain() {
+        send(1);
+        CompletableFuture<Void> flushed = outbox.sealAll();
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+
+        assertThat(flushed).isCompletedExceptionally();
+        assertThat(outbox.sealAll()).isCompleted();
+    }
+
     /** On a shared writer there may never be a moment with nothing pending. */
     @Test
     @Timeout(30)

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One connection, to a node whose replies all end cleanly, as they do behind a proxy. */
 @Timeout(60)
@@ -33,6 +35,7 @@ class ResultReaderTest {
     private final Queue<Consumer<PrintStream>> replies = new ConcurrentLinkedQueue<>();
     private final Queue<String> requests = new ConcurrentLinkedQueue<>();
     private HttpServer node;
+    private URI url;
     private ResultSequence sequence;
 
     @BeforeEach
@@ -45,7 +48,7 @@ class ResultReaderTest {
             }
         });
         node.start();
-        URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+        url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
         sequence = new ResultSequence(QUERY, null, 1L, List.of(url));
     }
 
@@ -109,14 +112,27 @@ class ResultReaderTest {
         replies.add(body -> body.print("{\"error\":\"gone\",\"detail\":\"no longer retained\"}\n"));
         replies.add(body -> body.print(progress(2) + result(2) + "\n" + result(3) + "\n"));
         replies.add(body -> body.print(progress(2) + progress(UNTIL + 1)));
-        ResultQuery changes = new ResultQuery(
-                "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, "", Credentials.NONE);
-        Thread.ofPlatform().daemon().start(new ResultReader(changes, sequence, LONG, LONG, 0, 1));
+        readChangesSkippingEmpty();
 
         assertThat(next()).isPresent();
         assertThat(sequence.take()).get().matches(line -> line.whole() && line.windowEnd() == 2);
         assertThat(next()).isEmpty();
         assertThat(requests).extracting(query -> query.contains("empty=skip")).containsExactly(true, true, false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"[7], true, false", "'', false, false", "'', true, true"})
+    void afterALongSlideAnEmptyResultIsSkippedOnlyIfNothingIsHeld(String rows, boolean complete, boolean skips)
+            throws InterruptedException {
+        String base = "{\"window_end\":1,\"quality\":{\"complete\":" + complete + "},\"rows\":[" + rows + "]}\n";
+        replies.add(body -> body.print(progress(1) + base + progress(61)));
+        replies.add(body -> body.print("{\"error\":\"gone\",\"detail\":\"no longer retained\"}\n"));
+        replies.add(body -> body.print(progress(61) + progress(UNTIL + 1)));
+        readChangesSkippingEmpty();
+
+        assertThat(next()).isPresent();
+        assertThat(next()).isEmpty();
+        assertThat(requests).extracting(query -> query.contains("empty=skip")).containsExactly(true, true, skips);
     }
 
     @Test
@@ -126,6 +142,13 @@ class ResultReaderTest {
         read(ChronoUnit.FOREVER.getDuration(), ChronoUnit.FOREVER.getDuration());
 
         assertThat(next()).contains(result(1));
+    }
+
+    private void readChangesSkippingEmpty() {
+        ResultQuery changes = new ResultQuery(
+                "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, "", Credentials.NONE);
+        sequence = new ResultSequence(changes, null, 1L, List.of(url));
+        Thread.ofPlatform().daemon().start(new ResultReader(changes, sequence, LONG, LONG, 0, 1));
     }
 
     private void read(Duration overdue, Duration giveUpAfter) {

@@ -49,10 +49,10 @@ public enum ExampleStream {
         };
     }
 
-    /** Voltline's stream may also have its keys as text. */
+    /** Voltline's stream may also have its keys as text. Appended columns are left null. */
     public boolean fits(StreamSchema schema) {
-        return schema.columns().equals(columns())
-                || (this == READINGS && schema.columns().equals(WITH_TEXT_KEYS));
+        List<Column> required = schema.columns().subList(0, schema.requiredColumns());
+        return required.equals(columns()) || (this == READINGS && required.equals(WITH_TEXT_KEYS));
     }
 
     /** Takes a batch that is laid out as {@link PlugStream}, and a schema that {@link #fits}. */
@@ -63,7 +63,7 @@ public enum ExampleStream {
         ReadingBatch batch = new ReadingBatch(schema, plugs.size());
         for (int row = 0; row < plugs.size(); row++) {
             switch (this) {
-                case READINGS -> addWithTextKeys(plugs, row, batch);
+                case READINGS -> addReading(plugs, row, batch);
                 case REQUESTS -> addRequest(plugs, row, batch);
                 case MEASUREMENTS -> addMeasurement(plugs, row, batch);
             }
@@ -77,12 +77,15 @@ public enum ExampleStream {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    private static void addWithTextKeys(ReadingBatch plugs, int row, ReadingBatch into) {
+    private static void addReading(ReadingBatch plugs, int row, ReadingBatch into) {
         int added = into.addRow();
-        into.copyCell(added, PlugStream.TIME, plugs, row);
-        into.strings(PlugStream.HOME)[added] = Long.toString(plugs.longs(PlugStream.HOME)[row]);
-        into.strings(PlugStream.PLUG)[added] = Long.toString(plugs.longs(PlugStream.PLUG)[row]);
-        into.copyCell(added, PlugStream.LOAD, plugs, row);
+        for (int column = 0; column < into.schema().requiredColumns(); column++) {
+            if (into.schema().columns().get(column).type().equals(ColumnType.VARCHAR)) {
+                into.strings(column)[added] = Long.toString(plugs.longs(column)[row]);
+            } else {
+                into.copyCell(added, column, plugs, row);
+            }
+        }
     }
 
     private static void addRequest(ReadingBatch plugs, int row, ReadingBatch into) {
