@@ -3,9 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.platform.sim.SimulatedDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is dead and has not been removed, and the others are restarted. */
 class RestartBesideADeadNodeTest {
@@ -68,6 +70,29 @@ class RestartBesideADeadNodeTest {
         cluster.awaitServing();
         live.run(8);
         assertThat(live.checkedLabels("t")).endsWith("exact");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a group that is newer than the stop has no farewell",
+            withExceptions = AssertionError.class)
+    void aStreamThatIsAppliedDuringACleanStopDoesNotKeepTheNodeOut() {
+        cluster = new SimulatedCluster(1, 3);
+        cluster.simulation().runFor(5_000);
+        int leader = cluster.indexOf(cluster.status(0).controller());
+        int stopped = (leader + 1) % 3;
+        cluster.simulation().await(cluster.leave(stopped));
+        cluster.machine(stopped).powerLoss();
+        cluster.simulation()
+                .await(cluster.gateway(leader).apply(LiveCluster.manifest("partitions: 1", "t priority: 0"), false));
+        cluster.simulation().runFor(10_000);
+        cluster.machine((leader + 2) % 3).powerLoss();
+        cluster.restart(stopped);
+        cluster.simulation().runFor(30_000);
+
+        assertThat(cluster.status(stopped).serving())
+                .as("%s", cluster.status(stopped).reasons())
+                .isTrue();
     }
 
     private void start(int nodes, int contact) {

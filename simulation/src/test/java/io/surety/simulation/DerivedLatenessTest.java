@@ -1,0 +1,63 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A task on a derived stream closes its seconds when one on the stream itself does. */
+class DerivedLatenessTest {
+    private static final long START = 1_700_000_000;
+    private static final String STREAM = """
+            streams:
+              readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT}, time: ts, key: [home, plug], %s}
+            tasks:
+            """;
+    private static final String TASK = """
+              by_KEY:
+                sql: SELECT KEY, SUM(a) AS s FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' SECOND) GROUP BY window_end, KEY
+                contract: {ceiling: 2h}
+            """;
+    private static final String BY_HOME = TASK.replace("KEY", "home");
+    private static final String BOTH = BY_HOME + TASK.replace("KEY", "plug");
+
+    private final Grid grid = new Grid(1, 3);
+
+    @Test
+    @ExpectedToFail(
+            value = "derived streams start before they get the new terms",
+            withExceptions = AssertionError.class)
+    void afterGoingLiveWithAClockThatWasNeverSet() {
+        grid.apply(STREAM.formatted("clock: manual, lateness: 1h") + BOTH);
+        grid.apply(STREAM.formatted("clock: wall, lateness: 2s") + BOTH);
+
+        assertThatBothKeepUp();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a new derived stream has only the newest terms", withExceptions = AssertionError.class)
+    void whenItIsAddedWithALongerLateness() {
+        grid.apply(STREAM.formatted("clock: manual, lateness: 2s") + BY_HOME);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
+        grid.apply(STREAM.formatted("clock: manual, lateness: 1h") + BOTH);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
+
+        assertThatBothKeepUp();
+    }
+
+    private void assertThatBothKeepUp() {
+        grid.run(20);
+        long plain = newest("by_home");
+        grid.run(5);
+
+        assertThat(newest("by_plug")).as("by_plug, with by_home at %d", plain).isGreaterThanOrEqualTo(plain);
+    }
+
+    private Long newest(String name) {
+        return grid.cluster.status(0).tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .newest();
+    }
+}
