@@ -8,3 +8,6 @@ An independent test of the SQL port read the night of 29 October 2023 in `Europe
 A macro in place of `-` was tried on paper and in DuckDB: its overload for `timestamptz` also takes dates, local times and nulls.
 
 **Test.** `RepairsTest.timeGoesOnEvenlyWhenTheClocksChange`, which failed before.
+
+**A miss.** The first fix passed that test, and the bug's script still merged two hours. Calls are matched by their place in the text, and under `GROUP BY 1` the plan gives the place of the `1`.
+Numbers, aliases and empty casts are now followed. `hoursStayApartHoweverTheyAreGroupedBy` covers them.

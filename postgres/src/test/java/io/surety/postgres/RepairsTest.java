@@ -44,4 +44,19 @@ class RepairsTest extends Fixture {
                                         + " from (select to_timestamp(1698494400 + 900 * i) as t from generate_series(0, 119) i) times"))
                 .containsExactly(answer);
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date_trunc('hour', t) | 1
+            date_trunc('hour', t) as h | h
+            date_trunc('hour', t)::timestamptz as h | 1
+            date_trunc('hour', times.t) | date_trunc('hour', t)
+            """)
+    void hoursStayApartHoweverTheyAreGroupedBy(String term, String group) throws SQLException {
+        ask("set time zone 'Europe/Berlin'");
+        assertThat(ask("select " + term
+                        + " from (select to_timestamp(1698494400 + 900 * i) as t from generate_series(0, 119) i) times group by "
+                        + group))
+                .hasSize(30);
+    }
 }

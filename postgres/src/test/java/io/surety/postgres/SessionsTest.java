@@ -162,4 +162,45 @@ class SessionsTest extends Fixture {
         }
         assertThatThrownBy(() -> connect("")).hasMessageContaining("this node has 64 sessions");
     }
+
+    @Test
+    void anAnswerThatWasSentHoldsNoRoom() throws SQLException {
+        for (int session = 0; session < 5; session++) {
+            Connection other = connect("");
+            other.setAutoCommit(false);
+            Statement statement = other.createStatement();
+            statement.setFetchSize(100);
+            ResultSet rows = statement.executeQuery("select repeat('x', 50000) from generate_series(1, 1000)");
+            int count = 0;
+            while (rows.next()) {
+                count++;
+            }
+            assertThat(count).isEqualTo(1000);
+        }
+    }
+
+    @Test
+    void sessionsThatShareADatabaseKeepTheirOwnSettings() throws SQLException {
+        try (Statement other = connect("").createStatement()) {
+            other.execute("set time zone 'Asia/Tokyo'");
+            String hour = "select extract(hour from to_timestamp(0))";
+            assertThat(lines(other.executeQuery(hour))).containsExactly("9");
+            assertThat(ask(hour)).containsExactly("0");
+        }
+    }
+
+    @Test
+    void answersWhatDriversAskOfThemselves() throws SQLException {
+        assertThat(ask("SELECT pg_advisory_unlock_all()")).containsExactly("");
+        assertThat(ask("SELECT * FROM current_schema()")).containsExactly("public");
+        assertThat(ask("SELECT count(rngsubtype) FROM pg_range")).containsExactly("0");
+        assertThat(ask("SELECT proname FROM pg_type t JOIN pg_proc p ON p.oid = typreceive WHERE t.oid = 20"))
+                .containsExactly("int8recv");
+        assertThat(ask("SELECT parse_ident('Public.\"Loads\"')")).containsExactly("{public,Loads}");
+        assertThat(ask("SELECT pg_get_partkeydef(oid) FROM pg_class")).containsOnly("null");
+        ask("SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE");
+        assertThat(ask("select to_timestamp(0)")).containsExactly("1970-01-01 02:00:00+02");
+        ask("SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE");
+        assertThat(ask("select to_timestamp(0)")).containsExactly("1970-01-01 00:00:00+00");
+    }
 }

@@ -24,9 +24,11 @@ final class Catalog {
     /** Ids below it are PostgreSQL's own. */
     private static final int FIRST_OID = 16_384;
 
+    /** Shared, since a session's next query may run in another database. */
+    private static final Map<String, Integer> OIDS = new HashMap<>();
+
     private final Sandbox sandbox;
     private List<TaskTable> tables = List.of();
-    private final Map<String, Integer> oids = new HashMap<>();
 
     Catalog(Sandbox sandbox) {
         this.sandbox = sandbox;
@@ -101,10 +103,14 @@ final class Catalog {
         defineColumns(current);
     }
 
+    private static synchronized int oidOf(String task) {
+        return OIDS.computeIfAbsent(task, _ -> FIRST_OID + OIDS.size());
+    }
+
     private void defineColumns(List<TaskTable> current) throws SQLException {
         List<List<?>> rows = new ArrayList<>();
         for (TaskTable table : current) {
-            int oid = oids.computeIfAbsent(table.name(), _ -> FIRST_OID + oids.size());
+            int oid = oidOf(table.name());
             int place = 0;
             for (TableColumn column : TableColumn.of(table)) {
                 rows.add(List.of(

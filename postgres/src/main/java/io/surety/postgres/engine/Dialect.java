@@ -16,7 +16,7 @@ final class Dialect {
         /** In a cast of either form, or before a constant. */
         static Rule ofType(String names, String replacement) {
             return new Rule(
-                    "(:: ?)(?:T)\\b(?! ?\\()|( as )(?:T)(?= ?\\))|\\b(?:T)(?= ?')".replace("T", names),
+                    "(:: ?)(?:T)\\b(?! ?\\()|( as )(?:T)(?= ?[)\\[])|\\b(?:T)(?= ?')".replace("T", names),
                     "$1$2" + replacement);
         }
     }
@@ -45,6 +45,7 @@ final class Dialect {
                     "$1($2)::double"),
             // As a list of constants, it picks the keys to read.
             new Rule("(?<![<>!])= ?any ?\\( ?array ?\\[([^\\[\\]]++)\\] ?\\)", " in ($1)"),
+            new Rule("\\bfrom (current_schema|current_database|version) ?\\( ?\\)", "from (select $1() as $1)"),
             // Grafana reads the search path from a function that stands for a table.
             new Rule("(\\) as i), ?(string_to_array\\(" + ARGUMENTS + "\\)) s\\b", "$1(i), (select $2 as s)"),
             // In PostgreSQL such an alias names the column too.

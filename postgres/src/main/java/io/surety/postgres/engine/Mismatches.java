@@ -4,10 +4,14 @@ import static io.surety.postgres.engine.Plans.is;
 
 import io.surety.postgres.wire.SqlState;
 import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses what DuckDB would silently answer otherwise than PostgreSQL, where only types tell, and so {@link Dialect} cannot. */
 final class Mismatches {
+    private static final Pattern ZONE = Pattern.compile(":[\\d.]++ *+([a-zA-Z]\\S*+)$");
+
     private Mismatches() {}
 
     /** Takes a plan whose constants are not folded yet. */
@@ -15,6 +19,14 @@ final class Mismatches {
         Plans.within(plan).forEach(term -> {
             if (is(term, "expression_class", "BOUND_CAST")) {
                 refuseRounding(textOf(term.path("child")), term.path("return_type"));
+                Matcher zone = ZONE.matcher(textOf(term.path("child")).strip());
+                if (Plans.typeOf(term).equals("TIMESTAMP WITH TIME ZONE") && zone.find()) {
+                    refuseAbbreviation(zone.group(1));
+                }
+            } else if (is(term, "name", "date_trunc")
+                    && textOf(term.at("/children/0")).matches("(?i)cent.*|mil(s|lenn.*)?")) {
+                // DuckDB's begin a year early.
+                throw SqlState.NOT_SUPPORTED.because("date_trunc goes up to decades");
             } else if (is(term, "name", "timezone") && term.path("children").size() == 2) {
                 refuseAbbreviation(textOf(term.at("/children/0")));
             } else if (is(term, "name", "//") && is(term.path("return_type"), "id", "HUGEINT")) {
@@ -44,7 +56,7 @@ final class Mismatches {
 
     /** To DuckDB, BST is in Bangladesh, CET has summer time, and UTC+3 is on the other side of Greenwich. */
     private static void refuseAbbreviation(String zone) {
-        if (!zone.matches("(?i)|utc|gmt|.+/.+")) {
+        if (!zone.matches("(?i)|z|utc|gmt|.+/.+")) {
             throw SqlState.BAD_VALUE.because("a time zone is a name like UTC or Europe/Berlin, not " + zone);
         }
     }

@@ -40,6 +40,7 @@ final class Repairs {
                 syntax.replace(term, repair);
             }
         }
+        Meanings.keepIn(syntax);
         String repaired = syntax.spell();
         if (places > 0 && placesLost(sandbox.plans(repaired, false), repaired) > 0) {
             throw SqlState.NOT_SUPPORTED.because(
@@ -56,6 +57,12 @@ final class Repairs {
         return switch (signature) {
             case "- TIMESTAMPTZ TIMESTAMPTZ" -> "pg_elapsed(a::timestamptz, b::timestamptz)";
             case "date_trunc TEXT TIMESTAMPTZ" -> "pg_trunc(a, b::timestamptz)";
+            case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it::decimal(19)";
+            case "round INT4", "round INT8", "trunc INT4", "trunc INT8", "sign INT4", "sign INT8", "sign FLOAT8" ->
+                "it::double";
+            case "sign NUMERIC" -> "it::decimal(1)";
+            case "timezone TIMESTAMP" -> "a::timestamptz";
+            case "timezone TIMESTAMPTZ" -> "a::timestamp";
             default -> null;
         };
     }

@@ -4,6 +4,8 @@ import static io.surety.postgres.engine.Plans.is;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -42,7 +44,7 @@ final class Syntax {
                 .reversed()) {
             List<JsonNode> calls = calls(function, select);
             for (JsonNode call : calls) {
-                if (call.path(PLACE).equals(term.path(PLACE))) {
+                if (placesOf(call, select).anyMatch(term.path(PLACE)::equals)) {
                     JsonNode meaning = meaningOf(call);
                     return calls.stream()
                             .filter(other -> meaningOf(other).equals(meaning))
@@ -53,11 +55,33 @@ final class Syntax {
         return List.of();
     }
 
+    /** A plan gives a call the place of whatever stood for it: a cast that does nothing, its alias, or its number in GROUP BY. */
+    private static Stream<JsonNode> placesOf(JsonNode call, JsonNode select) {
+        String alias = Plans.text(call, "alias");
+        Stream<JsonNode> groups = select.path("group_expressions")
+                .valueStream()
+                .filter(group -> group.has("column_names")
+                        ? group.at("/column_names/0").asString().equalsIgnoreCase(alias)
+                        : call.equals(select.path("select_list")
+                                .path(Plans.valueOf(group).asInt(0) - 1)));
+        return Stream.concat(
+                Stream.concat(Stream.of(call), groups).map(node -> node.path(PLACE)),
+                Plans.within(select)
+                        .filter(node -> node.path("child").equals(call))
+                        .flatMap(cast -> placesOf(cast, select)));
+    }
+
     private static JsonNode meaningOf(JsonNode term) {
         JsonNode copy = term.deepCopy();
         Plans.within(copy)
                 .filter(JsonNode::isObject)
                 .forEach(node -> ((ObjectNode) node).remove(List.of(PLACE, "alias")));
+        // A column is the same with its table's name and without.
+        for (JsonNode column : copy.findParents("column_names")) {
+            JsonNode names = column.path("column_names");
+            ((ObjectNode) column)
+                    .put("column_names", names.path(names.size() - 1).asString().toLowerCase(Locale.ROOT));
+        }
         return copy;
     }
 
@@ -82,6 +106,13 @@ final class Syntax {
     /** Inner terms come before those that hold them, which is the order to replace them in. */
     List<JsonNode> terms() {
         return Plans.within(tree).filter(node -> node.has("class")).toList().reversed();
+    }
+
+    List<JsonNode> tableFunctions() {
+        return Plans.within(tree)
+                .filter(node -> is(node, "type", "TABLE_FUNCTION"))
+                .map(node -> node.path("function"))
+                .toList();
     }
 
     String spell() throws SQLException {

@@ -13,13 +13,14 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.IOUtils;
 
 /** Gives each connection to a socket a thread, until the socket is closed. */
 public final class Acceptor {
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
 
     /** DuckDB recurses as deeply as a query nests, and expects a native thread's stack. */
-    private static final long STACK_BYTES = 8 << 20;
+    public static final long STACK_BYTES = 8 << 20;
 
     /** Talks over a connection, which is closed afterwards. */
     public interface Talk {
@@ -36,11 +37,14 @@ public final class Acceptor {
         Thread.Builder threads = Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES);
         threads.start(() -> {
             while (socket.isOpen()) {
+                SocketChannel accepted = null;
                 try {
                     SocketChannel connection = socket.accept();
+                    accepted = connection;
                     threads.start(() -> serve(connection, talk));
-                } catch (IOException _) {
-                    // It was closed, or is short of files for now.
+                } catch (IOException | OutOfMemoryError _) {
+                    // It was closed, or is short of files or threads for now.
+                    IOUtils.closeQuietly(accepted);
                     LockSupport.parkNanos(RETRY_AFTER.toNanos());
                 }
             }

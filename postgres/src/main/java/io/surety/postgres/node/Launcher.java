@@ -30,9 +30,16 @@ final class Launcher {
             "{ echo 1000 >/proc/self/oom_score_adj; ulimit -c 0; ulimit -d 2097152; } 2>/dev/null; exec nice -n 19 \"$@\"";
 
     private final ResultSource source;
+    private final String shell;
     private volatile @Nullable CompletableFuture<Path> running;
 
     Launcher(ResultSource source) {
+        this(source, CONFINE);
+    }
+
+    /** {@code shell} is a script that runs its arguments. */
+    Launcher(ResultSource source, String shell) {
+        this.shell = shell;
         this.source = source;
     }
 
@@ -90,11 +97,11 @@ final class Launcher {
         }
     }
 
-    private static List<String> command(Path directory) {
+    private List<String> command(Path directory) {
         return List.of(
                 "sh",
                 "-c",
-                CONFINE,
+                shell,
                 "sh",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms32m",

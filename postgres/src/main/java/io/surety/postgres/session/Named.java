@@ -41,6 +41,11 @@ final class Named<T> {
         held.merge(name, more, Integer::sum);
     }
 
+    void refund(String name, int less) {
+        held.merge(name, -less, Integer::sum);
+        bytes.release(less);
+    }
+
     T get(String name) {
         T item = items.get(name);
         if (item == null) {

@@ -10,9 +10,9 @@ import io.surety.postgres.wire.Request;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,9 @@ final class Portal {
     final SqlText text;
     private final Request.Formats formats;
     private final Promise promise;
-    private final Queue<byte[]> rows = new ArrayDeque<>();
+    /** Linked, so that it shrinks as rows are sent. */
+    private final Queue<byte[]> rows = new ConcurrentLinkedQueue<>();
+
     private List<Field> fields = List.of();
     private List<TaskTable> tables = List.of();
     private boolean answered;
@@ -52,13 +54,17 @@ final class Portal {
                 public void add(@Nullable Object[] row) {
                     reading.requireGoing();
                     byte[] message = encode(row, zone);
-                    // With its array's header and its place in the queue.
-                    charge.accept(message.length + 32);
+                    charge.accept(bytesOf(message));
                     rows.add(message);
                 }
             });
             return true;
         });
+    }
+
+    /** With its array's header and its place in the queue. */
+    private static int bytesOf(byte[] row) {
+        return row.length + 32;
     }
 
     private byte[] encode(@Nullable Object[] row, ZoneId zone) {
@@ -79,11 +85,13 @@ final class Portal {
     }
 
     /** Sends so many rows, or with 0 all, and returns the message that follows them. */
-    Outgoing send(int maxRows, OutputStream out) throws IOException {
+    Outgoing send(int maxRows, OutputStream out, IntConsumer refund) throws IOException {
         promise.require(fields, tables);
         int sent = 0;
         for (; !rows.isEmpty() && (maxRows <= 0 || sent < maxRows); sent++) {
-            out.write(rows.remove());
+            byte[] row = rows.remove();
+            out.write(row);
+            refund.accept(bytesOf(row));
         }
         return rows.isEmpty() ? new Outgoing('C').text("SELECT " + sent) : new Outgoing('s');
     }

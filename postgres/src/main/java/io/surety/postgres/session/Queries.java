@@ -13,14 +13,13 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.exc.StreamConstraintsException;
 
 /** Runs one session's queries: each in its turn, and for no longer than it may. */
-final class Queries implements AutoCloseable {
+final class Queries {
     private static final long LOOK_MS = 50;
     /** Looks are counted, so that a process that was paused or starved is not taken for stuck. */
     private static final int STUCK_LOOKS = 600;
 
     private final Sessions shared;
     private final Settings settings;
-    private volatile @Nullable Database database;
     private volatile @Nullable Reading current;
 
     interface Work<T> {
@@ -34,29 +33,18 @@ final class Queries implements AutoCloseable {
 
     <T> T run(Work<T> work) {
         try (Reading reading = new Reading(shared.source);
-                Watch _ = new Watch(reading)) {
+                Watch watch = new Watch(reading)) {
             current = reading;
             while (!shared.turns.tryAcquire(LOOK_MS, TimeUnit.MILLISECONDS)) {
                 reading.requireGoing();
             }
+            Worker worker = shared.idle.pop();
             try {
-                Database opened = database;
-                opened = opened == null ? new Database() : opened;
-                database = opened;
-                opened.prepareFor(reading, settings.all());
-                return work.in(opened, reading);
-            } catch (SQLException | SqlFailure failure) {
-                SqlFailure told =
-                        failure instanceof SQLException inner ? Database.explain(inner) : (SqlFailure) failure;
-                // A bug of DuckDB's, a shortage or an interruption may leave it halfway through a change.
-                if (told.state() == SqlState.INTERNAL
-                        || told.state() == SqlState.OUT_OF_MEMORY
-                        || reading.isStopped()) {
-                    close();
-                }
-                reading.requireGoing();
-                throw told;
+                watch.follow(worker);
+                return worker.call(() -> runAt(worker, reading, work));
             } finally {
+                watch.follow(null);
+                shared.idle.push(worker);
                 shared.turns.release();
             }
         } catch (InterruptedException _) {
@@ -77,16 +65,24 @@ final class Queries implements AutoCloseable {
                         reading -> reading.stop(SqlState.CANCELLED.because("canceling statement due to user request")));
     }
 
-    @Override
-    public void close() {
-        Database opened = database;
-        database = null;
+    private <T> T runAt(Worker worker, Reading reading, Work<T> work) throws SQLException {
+        // A bug of DuckDB's, a shortage or an interruption may leave it halfway through a change.
+        boolean sound = false;
         try {
-            if (opened != null) {
-                opened.close();
+            Database database = worker.database();
+            database.prepareFor(reading, settings.all());
+            T done = work.in(database, reading);
+            sound = true;
+            return done;
+        } catch (SQLException | SqlFailure failure) {
+            SqlFailure told = failure instanceof SQLException inner ? Database.explain(inner) : (SqlFailure) failure;
+            sound = told.state() != SqlState.INTERNAL && told.state() != SqlState.OUT_OF_MEMORY;
+            reading.requireGoing();
+            throw told;
+        } finally {
+            if (!sound || reading.isStopped()) {
+                worker.discard();
             }
-        } catch (SQLException failure) {
-            throw Database.explain(failure);
         }
     }
 
@@ -97,11 +93,15 @@ final class Queries implements AutoCloseable {
         private final long startNs = System.nanoTime();
         private final Future<?> looking;
         private int interruptions;
-        private boolean closed;
+        private @Nullable Worker worker;
 
         Watch(Reading reading) {
             this.reading = reading;
             looking = shared.timer.scheduleWithFixedDelay(this::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+        }
+
+        synchronized void follow(@Nullable Worker running) {
+            worker = running;
         }
 
         private synchronized void look() {
@@ -109,8 +109,8 @@ final class Queries implements AutoCloseable {
                 reading.stop(SqlState.CANCELLED.because("canceling statement due to statement timeout of " + limitMs
                         + " ms: ask for a shorter range of window_end, or for one key"));
             }
-            if (!closed && reading.isStopped()) {
-                Optional.ofNullable(database).ifPresent(Database::interrupt);
+            if (worker != null && reading.isStopped()) {
+                worker.interrupt();
                 if (++interruptions == STUCK_LOOKS) {
                     shared.onStuck.run();
                 }
@@ -119,7 +119,6 @@ final class Queries implements AutoCloseable {
 
         @Override
         public synchronized void close() {
-            closed = true;
             looking.cancel(false);
         }
     }

@@ -5,8 +5,11 @@ import io.surety.postgres.link.Acceptor;
 import io.surety.postgres.link.RemoteResults;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.FileUtils;
 
 /** Answers the clients that its node has let in, and ends with that node. */
@@ -25,8 +28,11 @@ public final class QueryProcess {
             new Database().close();
             // DuckDB's library is loaded, and its copy would stay if this process and the node were killed together.
             FileUtils.listFiles(directory.toFile(), new String[] {"so"}, false).forEach(FileUtils::deleteQuietly);
-            new Sessions(new RemoteResults(directory.resolve(RESULTS)), QueryProcess::giveUp)
+            new Sessions(
+                            new RemoteResults(directory.resolve(RESULTS)),
+                            () -> giveUp("a query did not stop when told to"))
                     .serve(Acceptor.bind(directory.resolve(SESSIONS)));
+            Thread.ofPlatform().name("postgres-sockets").daemon().start(() -> watch(directory));
             System.out.println(READY);
             // The pipe closes however the node ends.
             System.in.transferTo(OutputStream.nullOutputStream());
@@ -36,8 +42,16 @@ public final class QueryProcess {
         Runtime.getRuntime().halt(0);
     }
 
-    private static void giveUp() {
-        System.out.println("a query did not stop when told to");
+    /** A cleaner of temporary files may take the sockets. The node starts another process once this one has ended. */
+    private static void watch(Path directory) {
+        while (Files.exists(directory.resolve(RESULTS)) && Files.exists(directory.resolve(SESSIONS))) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+        giveUp("its sockets were deleted");
+    }
+
+    private static void giveUp(String why) {
+        System.out.println(why);
         Runtime.getRuntime().halt(1);
     }
 }

@@ -80,7 +80,7 @@ final class Session implements AutoCloseable {
                     send(message);
                 }
             }
-            case Request.Execute(String name, int maxRows) -> execute(answered(name), maxRows);
+            case Request.Execute(String name, int maxRows) -> execute(name, maxRows);
             case Request.Close(boolean portal, String name) -> {
                 (portal ? portals : statements).remove(name);
                 send(new Outgoing('3'));
@@ -101,7 +101,7 @@ final class Session implements AutoCloseable {
             if (Commands.isQuery(portal.text)) {
                 send(portal.describe());
             }
-            execute(portal, 0);
+            execute("", 0);
             portals.remove("");
         }
     }
@@ -113,10 +113,11 @@ final class Session implements AutoCloseable {
         return portal;
     }
 
-    private void execute(Portal portal, int maxRows) throws IOException {
+    private void execute(String name, int maxRows) throws IOException {
+        Portal portal = answered(name);
         SqlText text = portal.text;
         if (Commands.isQuery(text)) {
-            send(portal.send(maxRows, out));
+            send(portal.send(maxRows, out, bytes -> portals.refund(name, bytes)));
         } else {
             send(text.code().isEmpty() ? new Outgoing('I') : new Outgoing('C').text(command(text)));
         }

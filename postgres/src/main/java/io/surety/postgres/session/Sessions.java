@@ -11,13 +11,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /** All of a node's sessions, and the limits that they share. It trusts whoever connects. */
 public final class Sessions {
@@ -28,6 +31,9 @@ public final class Sessions {
     final ResultSource source;
     final Runnable onStuck;
     final Semaphore turns = new Semaphore(MAX_QUERIES, true);
+    /** One for each turn that is free. */
+    final Deque<Worker> idle = new ConcurrentLinkedDeque<>(
+            Stream.generate(Worker::new).limit(MAX_QUERIES).toList());
     /** For statements, and for answers until they are sent. */
     final Semaphore bytes = new Semaphore(HELD_MIB << 20);
 
@@ -68,8 +74,8 @@ public final class Sessions {
             throw SqlState.TOO_MANY_CONNECTIONS.because("this node has " + MAX_SESSIONS + " sessions; use another");
         }
         long key = random.nextLong() >>> 1;
-        try (Queries queries = new Queries(this, settings);
-                Session session = new Session(queries, settings, bytes, out)) {
+        Queries queries = new Queries(this, settings);
+        try (Session session = new Session(queries, settings, bytes, out)) {
             byKey.put(key, queries);
             List<String> extensions = startup.parameters().keySet().stream()
                     .filter(name -> name.startsWith("_pq_."))

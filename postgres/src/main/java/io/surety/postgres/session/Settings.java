@@ -129,8 +129,13 @@ final class Settings {
     private static String zoneNamed(String name) {
         // The JDBC driver's name for a fixed offset. Both count hours westwards.
         String region = name.replaceFirst("^(?:GMT|UTC)([-+])0?(\\d+)(:00)?$", "Etc/GMT$1$2");
+        // An interval counts eastwards.
+        Matcher offset = Pattern.compile("interval ?([-+]?)0?(\\d+):00(?: hour to minute)?")
+                .matcher(name);
+        String wanted =
+                offset.matches() ? "Etc/GMT" + (offset.group(1).equals("-") ? "+" : "-") + offset.group(2) : region;
         return ZoneId.getAvailableZoneIds().stream()
-                .filter(region::equalsIgnoreCase)
+                .filter(wanted::equalsIgnoreCase)
                 .findFirst()
                 .orElseThrow(() ->
                         SqlState.BAD_VALUE.because("a time zone is a name like UTC or Europe/Berlin, not " + name));

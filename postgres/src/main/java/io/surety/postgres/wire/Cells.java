@@ -43,7 +43,7 @@ public final class Cells {
     public static byte[] encode(Object value, PgType type, boolean binary, ZoneId zone) {
         if (!binary) {
             String text = text(value, zone);
-            return (type == PgType.INTERVAL ? text.replace("month", "mon") : text).getBytes(UTF_8);
+            return (type == PgType.INTERVAL ? intervalText(text) : text).getBytes(UTF_8);
         }
         return switch (type) {
             case BOOL -> whole(type, value.equals(true) ? 1 : 0);
@@ -59,6 +59,13 @@ public final class Cells {
                 whole(type, ChronoUnit.MICROS.between(PgType.EPOCH.atOffset(ZoneOffset.UTC), (OffsetDateTime) value));
             case INTERVAL -> interval(value.toString());
         };
+    }
+
+    /** PostgreSQL marks a positive part after a negative one. */
+    private static String intervalText(String text) {
+        return text.replace("month", "mon")
+                .replaceAll("-1 (year|mon|day)\\b", "$0s")
+                .replaceAll("(-\\d+ \\w+ )(?=\\d)", "$1+");
     }
 
     private static byte[] whole(PgType type, long value) {
@@ -83,7 +90,7 @@ public final class Cells {
     }
 
     private static String element(String text) {
-        return text.matches("(?i)(?!null$)[\\w.-]+")
+        return text.matches("(?i)(?!null$)[^\\s{},\"\\\\]+")
                 ? text
                 : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }

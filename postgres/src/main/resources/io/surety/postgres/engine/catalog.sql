@@ -24,8 +24,10 @@ CREATE VIEW pg_database AS
     true AS datallowconn, false AS datistemplate, NULL::text[] AS datacl;
 CREATE VIEW pg_type AS
   SELECT oid, typname, typarray, typlen, 11 AS typnamespace, 'b' AS typtype, 0 AS typbasetype, -1 AS typtypmod, 0 AS typelem,
-    0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim, typname || 'in' AS typinput, NULL::text AS typdefault
+    0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim, typname || 'in' AS typinput, NULL::text AS typdefault,
+    typname || 'recv' AS typreceive
   FROM pg_known_types;
+CREATE VIEW pg_proc AS SELECT typreceive AS oid, typreceive AS proname, 11 AS pronamespace FROM pg_type;
 CREATE VIEW pg_class AS
   SELECT DISTINCT task_oid AS oid, task AS relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 2 AS relam,
     0 AS relchecks, false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
@@ -54,6 +56,7 @@ CREATE VIEW pg_standard_columns AS
 
 -- What a task never has.
 CREATE VIEW pg_extension AS SELECT '' AS extname, '' AS extversion LIMIT 0;
+CREATE VIEW pg_range AS SELECT 0 AS rngtypid, 0 AS rngsubtype, 0 AS rngmultitypid LIMIT 0;
 CREATE VIEW pg_views AS SELECT '' AS schemaname, '' AS viewname LIMIT 0;
 CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description LIMIT 0;
 CREATE VIEW pg_attrdef AS SELECT 0 AS adrelid, 0 AS adnum, '' AS adbin LIMIT 0;
@@ -77,15 +80,22 @@ CREATE MACRO pg_get_expr(tree, id) AS tree, (tree, id, pretty) AS tree;
 CREATE MACRO pg_get_statisticsobjdef_columns(id) AS NULL::text;
 CREATE MACRO pg_relation_is_publishable(id) AS false;
 CREATE MACRO pg_partition_ancestors(id) AS NULL::int;
+CREATE MACRO pg_get_partkeydef(id) AS NULL::text;
+CREATE MACRO pg_advisory_unlock_all() AS '';
 CREATE MACRO pg_table_size(id) AS NULL::bigint;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 
 -- Functions that DuckDB lacks.
 CREATE MACRO quote_ident(word) AS if(regexp_matches(word, '^[a-z_][a-z0-9_]*$'), word, '"' || replace(word, '"', '""') || '"');
-CREATE MACRO array_lower(items, dimension) AS if(len(items) > 0, 1, NULL);
-CREATE MACRO array_upper(items, dimension) AS nullif(len(items), 0);
+CREATE MACRO parse_ident(path) AS list_transform(regexp_extract_all(path, '"([^"]|"")*"|[^.\s]+'),
+  lambda word: if(word[1] = '"', replace(word[2:-2], '""', '"'), lower(word)));
+CREATE MACRO array_lower(items, dimension) AS if(len(items) > 0 AND dimension = 1, 1, NULL);
+CREATE MACRO array_upper(items, dimension) AS if(dimension = 1, nullif(len(items), 0), NULL);
+CREATE MACRO pg_bin(width, moment, origin) AS moment - ((moment - origin) % width + width) % width;
+CREATE MACRO pg_time_like(sample, micros) AS
+  if(typeof(sample) = 'TIMESTAMP', cast_to_type(make_timestamp(micros), sample), cast_to_type(make_timestamptz(micros), sample));
 CREATE MACRO date_bin(width, moment, origin) AS
-  to_timestamp(floor((epoch(moment) - epoch(origin::timestamptz)) / epoch(width::interval)) * epoch(width::interval) + epoch(origin::timestamptz));
+  pg_time_like(moment, pg_bin(epoch_us(width::interval), epoch_us(moment), epoch_us(cast_to_type(origin, moment))));
 
 -- These hide DuckDB's own, which would silently answer otherwise than PostgreSQL. Its parser turns operators into them.
 CREATE MACRO pg_divisor(b) AS CASE WHEN b::double = 0 THEN error('division by zero') ELSE b END;

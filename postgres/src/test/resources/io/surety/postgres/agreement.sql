@@ -1,0 +1,48 @@
+-- AgreementTest puts each line to PostgreSQL and to the port.
+select count(*) from (select generate_series(to_timestamp(1), to_timestamp(10), interval '1 s') as t) times
+select generate_series(1, 3) as i, 7
+select * from generate_series(1, 3)
+select * from generate_series(timestamptz '2023-10-28 23:00:00Z', '2023-10-29 03:00:00Z'::timestamptz, interval '1 hour')
+select count(*) from loads where window_end > '2027-01-15 09:01:00 BST' -- or an error
+select count(*) from loads where window_end > '2027-01-15 08:01:00 UTC'
+select count(*) from loads where window_end > '2027-01-15 09:01:00 Europe/Berlin'
+select timestamptz '2027-07-15 09:01:00 CET' -- or an error
+select timestamptz '2027-07-15 09:01:00 UTC+3' -- or an error
+select date_bin('1 day', timestamp '2023-11-14 23:13:00', '2001-01-01')
+select date_bin('7 hours', timestamp '2023-07-14 23:13:00', timestamp '2001-01-01')
+select date_bin('100 ms', seen, '2001-01-01 00:00:00.05Z'), count(*) from loads group by 1 order by 1
+select date_bin('1 min', window_end, '2030-01-01'), count(*) from loads group by date_bin('1 min', window_end, '2030-01-01') order by 1
+select percentile_disc(0) within group (order by load desc), percentile_cont(0) within group (order by load desc) from loads
+select percentile_disc(0.25) within group (order by load desc), percentile_disc(0.3) within group (order by load), percentile_disc(1) within group (order by load desc) from loads
+select mode() within group (order by x) from (values (3), (1), (3), (1)) t(x) -- or an error
+select format('%s W', max(load)) from loads -- or an error
+select count(*) from loads where (load, share) is not null
+select (null, null) is null, (1, null) is null, (1, 2) is not null
+select count(*) from loads where load = any('{2.0204}'::numeric[])
+select count(*) from loads where load = any(cast(array[2.0204] as numeric[]))
+select count(*) from loads where load = any('{2.0204}') -- or an error
+select (round(count(*), 1) / 7)::float8, round(max(home)) / 2, trunc(max(home)) / 2, sign(max(home)) / 2, floor(max(home)) / 2 from loads
+select avg(window_end - seen + home * interval '7 hours') from loads
+select corr(share, load), regr_slope(load, share), regr_r2(load, share), regr_intercept(load, share) from loads
+select 1 <> all(null::int[]), 1 = any(null::int[]) -- open
+select 1e3 / 7, 2 ^ 3, 5 % 2.5, round(2.5), 2.5::int, 2.5::float8::int, 3.5::float8::int
+select round(avg(x)), avg(x)::int, round(5.0 / 2), (5.0 / 2)::int from (values (2), (3)) t(x) -- open
+select round(share), share::int, round(share * 5) from loads where load = 1.010 -- open
+select extract(epoch from interval '1 year 1 month')
+select extract(milliseconds from max(seen) + interval '1 microsecond'), extract(week from max(seen)), extract(timezone from max(seen)) from loads -- open
+select extract(hour from interval '50 hours'), extract(day from interval '50 hours'), extract(epoch from date '2020-01-01')
+select (1, null) = (1, null), (1, 2) < (1, null) -- open
+select substring('hello' from 2 for 2), position('l' in 'hello'), trim(both 'h' from 'hello'), concat('a', null, 1)
+select regexp_replace('abcabc', '(b)', '\1\1', 'g'), split_part('a,b', ',', 2), string_to_array('a,b', ',')
+select greatest(1, null), nullif(1, 1), 3 between symmetric 4 and 2 -- or an error
+select distinct on (home) home, load from loads order by home, window_end desc
+select home, ntile(3) over w, percent_rank() over w, cume_dist() over w, sum(load) over w, last_value(load) over w from loads where load % 1 = 0.01 window w as (order by home) order by 1
+select odd, grouping(odd), count(share), string_agg(distinct name, ',' order by name) from loads group by rollup (odd) order by 1
+select sum(load), max(window_end) - min(seen), max(name) like 'it_s%', max(name) ~ 's', 'a\b', interval '1' day, -2 ^ 2, 7 / 2 from loads where home in (1, 2) and odd is not false
+select date_trunc('hour', window_end) as h, count(*) from loads group by date_trunc('hour', window_end) order by date_trunc('hour', loads.window_end)
+select date_trunc('minute', l.window_end), count(*) from loads l group by date_trunc('minute', window_end) order by 1
+select date_trunc from (select date_trunc('hour', max(window_end)) from loads) t -- or an error
+select window_end - lag(window_end) over w from loads where home = 1 window w as (order by window_end) order by window_end limit 3
+select (max(window_end) - min(window_end)) / 2 from loads -- or an error
+select date_bin('1 day', max(window_end) at time zone 'Asia/Tokyo', '2001-01-01') from loads
+select generate_series from (select generate_series(1, 3)) t -- or an error
