@@ -32,8 +32,21 @@ public record ResultQuery(
      * @param taskId the task that the name must still stand for, or null for any
      * @param progress whether to send the lines that say where to resume
      */
-    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress, Leaps leaps) {
         public static final Tracking NONE = new Tracking(0, null, false);
+
+        public Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+            this(clusterId, taskId, progress, Leaps.NEVER);
+        }
+    }
+
+    /** The runs of like results whose middle a subscriber does without. Unlike with skipEmpty, it misses no change. */
+    public enum Leaps {
+        NEVER,
+        /** Empty results, of a task that has no input. */
+        OVER_IDLE,
+        /** Those, and any failed results that it begins with, except the newest. */
+        OVER_IDLE_AND_FAILED
     }
 
     /** A query with its task's priority. */

@@ -125,6 +125,10 @@ final class Member {
         platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }
 
+    NodeServices services() {
+        return services;
+    }
+
     /** Refuses unless this node may save and serve. */
     ClientRequests requests() {
         services.links().peers().requireMajority();

@@ -164,7 +164,7 @@ public final class Node implements Gateway {
 
     @Override
     public Webhooks webhooks() {
-        return new WebhookRequests(loop, () -> member().servingWith(), () -> member().requests());
+        return new WebhookRequests(loop, () -> member().services(), () -> member().requests());
     }
 
     @Override

@@ -69,6 +69,62 @@ class SkippedResultsTest {
     }
 
     @Test
+    void idleYearsAreLeaptWithNoChangeMissed() {
+        homes.windowSeconds = 1;
+        homes.apply(", clock: manual, ahead: 1h", Homes.task("t", COUNTS, ""));
+        long later = START + 100_000_000;
+        for (long second : List.of(START, later)) {
+            advanceClock(second);
+            homes.send((second + 4) * 1000, 7, 1, homes.loads);
+            homes.run(1);
+        }
+        advanceClock(later + 100);
+        homes.run(2);
+
+        List<JsonNode> lines = leaping(START + 1, later + 50, ResultQuery.Leaps.OVER_IDLE);
+        assertThat(lines)
+                .filteredOn(
+                        line -> line.get("rows").size() + line.path("removed").size() > 0)
+                .extracting(line -> line.get("window_end").asLong())
+                .containsExactly(START + 5, START + 6, later + 5, later + 6);
+    }
+
+    @Test
+    void aRunOfFailuresIsLeaptButNotTheNext() {
+        homes.windowSeconds = 600;
+        String ratio = "SELECT home, 1 / (COUNT(*) - COUNT(*)) AS n FROM HOP GROUP BY window_end, home";
+        homes.apply(", clock: manual, ahead: 1h", Homes.task("t", ratio, ""));
+        advanceClock(START);
+        homes.send(START * 1000, 7, 1, homes.loads);
+        homes.send((START + 1000) * 1000, 7, 1, homes.loads);
+        homes.run(1);
+        advanceClock(START + 1100);
+        homes.run(10);
+
+        ResultQuery.Leaps leaps = ResultQuery.Leaps.OVER_IDLE_AND_FAILED;
+        assertThat(leaping(START + 2, START + 900, leaps)
+                        .getFirst()
+                        .get("window_end")
+                        .asLong())
+                .isEqualTo(START + 601);
+        assertThatThrownBy(() -> leaping(START + 2, START + 2000, leaps))
+                .hasMessageContaining("window_end " + (START + 1001));
+        assertThatThrownBy(() -> leaping(START + 1002, START + 2000, leaps))
+                .hasMessageContaining("window_end " + homes.status("t").newest());
+    }
+
+    /** At most 100 lines. */
+    private List<JsonNode> leaping(long from, long until, ResultQuery.Leaps leaps) {
+        ResultQuery.Tracking tracking = new ResultQuery.Tracking(0, null, false, leaps);
+        return Results.read(
+                homes.cluster,
+                1,
+                "t",
+                new ResultQuery(
+                        from, until, ResultQuery.Rows.CHANGES, 100, 1, List.of(), false, HashRange.ALL, tracking));
+    }
+
+    @Test
     void progressLinesStartWithTheNewestResultAndGoOnThroughQuiet() {
         homes.apply("", Homes.task("t", COUNTS, ""));
         homes.run(10);

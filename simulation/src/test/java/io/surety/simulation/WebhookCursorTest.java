@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class WebhookCursorTest {
     private static final String HOOK = "webhooks: {h: {task: t, receiver: pager}}";
 
-    private final Homes homes = new Homes(1, 3);
+    private Homes homes = new Homes(1, 3);
 
     @BeforeEach
     void addTask() {
@@ -89,6 +89,29 @@ class WebhookCursorTest {
         report(1, duty, sent, true);
         homes.run(1);
         assertThat(duties(0)).containsExactly(duty.at(sent));
+    }
+
+    @Test
+    void aSenderThatReachesOnlyTheControllerHandsOn() {
+        homes = new Homes(1, 5);
+        addTask();
+        apply(HOOK, false);
+        homes.run(1);
+        Webhooks.Duty duty = duties(4).getFirst();
+        String sender = status().node();
+        String controller = homes.cluster.status(0).controller();
+        for (int node = 0; node < 4; node++) {
+            if (!homes.cluster.status(node).node().id().equals(controller)) {
+                String other = homes.cluster.machine(node).address();
+                homes.simulation.network().cut(homes.cluster.machine(4).address(), other);
+                homes.simulation.network().cut(other, homes.cluster.machine(4).address());
+            }
+        }
+        homes.run(10);
+        assertThatThrownBy(() -> duties(4)).hasMessageContaining("cut off");
+        homes.run(5);
+        assertThat(status().node()).isNotEqualTo(sender);
+        assertThat(duties(3)).containsExactly(duty);
     }
 
     @Test

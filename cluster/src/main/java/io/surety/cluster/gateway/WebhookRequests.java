@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Shows a node's server the webhooks in the control state. The suppliers are called on the main loop, and refuse unless the node may serve. */
-public record WebhookRequests(Loop loop, Supplier<NodeServices> serving, Supplier<ClientRequests> requests)
+/** Shows a node's server the webhooks in the control state. The suppliers are called on the main loop, and the second refuses unless the node may serve. */
+public record WebhookRequests(Loop loop, Supplier<NodeServices> node, Supplier<ClientRequests> requests)
         implements Webhooks {
     /** Well over the time for which a cursor goes uncommitted. */
     private static final long BEHIND_SECONDS = 15;
@@ -21,21 +21,42 @@ public record WebhookRequests(Loop loop, Supplier<NodeServices> serving, Supplie
     @Override
     public CompletableFuture<List<Duty>> duties() {
         return Async.call(loop, () -> {
-            NodeServices services = serving.get();
+            NodeServices services = node.get();
             ControlState state = services.control().state();
-            return CompletableFuture.completedFuture(state.webhooks().stream()
+            List<Duty> duties = state.webhooks().stream()
                     .filter(entry -> entry.sender(state.map(), state.attendance())
                             .equals(services.links().self()))
                     .flatMap(entry ->
                             state.startedTask(entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
-                    .toList());
+                    .toList();
+            if (services.links().peers().cutOff() && !duties.isEmpty()) {
+                handOn(services, duties);
+            }
+            requireServing();
+            return CompletableFuture.completedFuture(duties);
         });
+    }
+
+    /** A controller that still reaches this node would leave them with it. If this fails, the next look tries again. */
+    private static void handOn(NodeServices services, List<Duty> duties) {
+        List<Report> reports = duties.stream()
+                .map(duty -> new Report(duty.id(), duty.cursor(), true))
+                .toList();
+        var _ = services.control()
+                .askThroughNeighbour(
+                        ControlCalls.WEBHOOKS_SENT,
+                        new ControlCalls.Sent(services.links().self(), reports));
+    }
+
+    private void requireServing() {
+        var _ = requests.get();
     }
 
     @Override
     public CompletableFuture<Void> report(List<Report> reports) {
         return Async.call(loop, () -> {
-                    NodeServices services = serving.get();
+                    requireServing();
+                    NodeServices services = node.get();
                     return services.control()
                             .edit(
                                     ControlCalls.WEBHOOKS_SENT,

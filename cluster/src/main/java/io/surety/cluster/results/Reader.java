@@ -117,6 +117,18 @@ final class Reader {
         leave();
     }
 
+    /** The query fails at the result that it {@link #wanted}, and later ones are decided. */
+    void passOrFail(SuretyException cause) {
+        if (query.tracking().leaps() == ResultQuery.Leaps.OVER_IDLE_AND_FAILED && lastSent == NOTHING) {
+            slides.skipTo(slides.next() + 1);
+            if (isDone()) {
+                leave();
+            }
+        } else {
+            fail(cause);
+        }
+    }
+
     /** Takes the result that it {@link #wanted}. */
     void accept(ResultLines result) {
         Selection rows = Objects.requireNonNull(selection);
@@ -130,6 +142,9 @@ final class Reader {
             startFrom(result.windowEnd());
             holdsRows = wantsChanges() && !skippable;
             slides.countSent();
+            if (query.tracking().leaps() != ResultQuery.Leaps.NEVER && rows.isEmpty() && result.isComplete()) {
+                slides.skipToLastBefore(result.nextChange());
+            }
             onChange.run();
         }
         if (isDone() || queue.isFull()) {

@@ -15,6 +15,7 @@ import io.surety.operators.rows.Selection;
 import io.surety.operators.rows.ViewTooLargeException;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.LinkedHashSet;
@@ -182,7 +183,11 @@ final class SharedView {
             handOut();
             Milestone.WRITTEN.passed(services.links(), FeedId.results(task.id()), windowEnd);
         } catch (SuretyException failure) {
-            readers().stream().filter(reader -> reader.wanted() == windowEnd).forEach(reader -> reader.fail(failure));
+            boolean passable = failure.code() == ErrorCode.QUERY_FAILED
+                    && task.resultAfter(windowEnd) <= started.results().safe();
+            readers().stream()
+                    .filter(reader -> reader.wanted() == windowEnd)
+                    .forEach(passable ? reader -> reader.passOrFail(failure) : reader -> reader.fail(failure));
         }
         return true;
     }

@@ -52,4 +52,12 @@ final class WantedSlides {
             }
         }
     }
+
+    /** Never goes back. */
+    void skipToLastBefore(long slide) {
+        long last = task.resultThrough(slide - 1);
+        if (last > next) {
+            skipTo(last);
+        }
+    }
 }

@@ -235,6 +235,18 @@ public final class ControlView implements FeedDirectory, Joining.Control {
         return Async.call(loop, () -> uplink.ask(method, request, map().version(), patienceMs));
     }
 
+    /** For a node that is cut off from the majority, and so may call no leader itself. */
+    public <Q, A> CompletableFuture<A> askThroughNeighbour(Method<Q, A> method, Q request) {
+        return Async.call(loop, () -> {
+            List<String> nearby = links.peers().nearby();
+            if (nearby.isEmpty()) {
+                throw links.peers().cutOffError();
+            }
+            String neighbour = nearby.get(links.platform().random().nextInt(nearby.size()));
+            return uplink.askThrough(neighbour, method, request, CURRENT_PATIENCE_MS);
+        });
+    }
+
     /** Has the controller commit a change, and completes with a state that includes it. */
     public <Q> CompletableFuture<ControlState> edit(Method<Q, Long> method, Q request) {
         return Async.then(loop, ask(method, request, PATIENCE_MS), this::reached);

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Says which of a task's columns are its rows' key, as results do not. */
 record TaskCall(Gateway gateway) {
-    private record Shape(String name, List<String> columns, List<ResultKey.Part> key) {}
+    private record Shape(String name, List<String> columns, List<ResultKey.Part> key, long slideSeconds) {}
 
     CompletableFuture<Reply> get(Request request) {
         return gateway.manifest()
@@ -20,7 +20,8 @@ record TaskCall(Gateway gateway) {
                         .map(task -> Reply.ok(new Shape(
                                 task.name(),
                                 task.plan().columns().stream().map(Column::name).toList(),
-                                ResultKey.of(task.plan()))))
+                                ResultKey.of(task.plan()),
+                                task.plan().slideSeconds())))
                         .orElseThrow(
                                 () -> new SuretyException(ErrorCode.NOT_FOUND, "there is no task " + request.name())));
     }

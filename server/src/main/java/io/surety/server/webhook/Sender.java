@@ -103,6 +103,9 @@ final class Sender implements Runnable {
 
         /** Returns the window_end at which it did. */
         long untilTheQueryFails(long first) throws InterruptedException, Undelivered {
+            ResultQuery.Leaps leaps = ResultLine.FAILED.equals(standing)
+                    ? ResultQuery.Leaps.OVER_IDLE_AND_FAILED
+                    : ResultQuery.Leaps.OVER_IDLE;
             ResultQuery query = new ResultQuery(
                     first,
                     null,
@@ -112,7 +115,7 @@ final class Sender implements Runnable {
                     List.of(),
                     false,
                     HashRange.ALL,
-                    new ResultQuery.Tracking(gateway.clusterId(), duty.taskId(), false));
+                    new ResultQuery.Tracking(gateway.clusterId(), duty.taskId(), false, leaps));
             Subscription subscription = open(query);
             try {
                 // One that has passed no result may wait long for its first.
@@ -138,6 +141,8 @@ final class Sender implements Runnable {
         private void take(ResultLine line, boolean whole, Subscription source)
                 throws InterruptedException, Undelivered {
             boolean news = whole || line.namesRows() || !line.standing().equals(standing);
+            // Results that are left out after the first were like the one before, and did not expire.
+            boolean first = standing == null;
             standing = line.standing();
             headStart = 0;
             long owed = cursor.owedFrom();
@@ -145,7 +150,7 @@ final class Sender implements Runnable {
                 noteReadable();
                 return;
             }
-            Webhooks.Missed missed = duty.missedBefore(cursor, line.windowEnd());
+            Webhooks.Missed missed = first ? duty.missedBefore(cursor, line.windowEnd()) : null;
             if (news) {
                 deliver(line, whole, missed, source);
             }

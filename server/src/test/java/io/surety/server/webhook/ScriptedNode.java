@@ -21,7 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
-/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, and F fails. */
+/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, F fails, and a dash is left out for one who leaps over it. */
 final class ScriptedNode implements Webhooks {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
@@ -43,8 +43,7 @@ final class ScriptedNode implements Webhooks {
                 (_, method, arguments) -> switch (method.getName()) {
                     case "webhooks" -> this;
                     case "clusterId" -> 7L;
-                    case "subscribe" ->
-                        subscribe(((ResultQuery) arguments[1]).from().intValue());
+                    case "subscribe" -> subscribe((ResultQuery) arguments[1]);
                     default -> throw new UnsupportedOperationException();
                 });
     }
@@ -86,7 +85,8 @@ final class ScriptedNode implements Webhooks {
         throw new UnsupportedOperationException();
     }
 
-    private CompletableFuture<Subscription> subscribe(int from) {
+    private CompletableFuture<Subscription> subscribe(ResultQuery query) {
+        int from = query.from().intValue();
         return from < oldest
                 ? failedFuture(new ResultsGoneException(oldest))
                 : completedFuture(new Subscription() {
@@ -94,6 +94,9 @@ final class ScriptedNode implements Webhooks {
 
                     @Override
                     public CompletableFuture<byte[]> next() {
+                        while (isLeapt(next, query.tracking().leaps())) {
+                            next++;
+                        }
                         return next < script.length() ? result(next++) : new CompletableFuture<>();
                     }
 
@@ -107,15 +110,25 @@ final class ScriptedNode implements Webhooks {
                 });
     }
 
+    private boolean isLeapt(int windowEnd, ResultQuery.Leaps leaps) {
+        return script.startsWith("-", windowEnd)
+                && (script.substring(0, windowEnd).matches(".*F-*")
+                        ? leaps == ResultQuery.Leaps.OVER_IDLE_AND_FAILED
+                        : leaps != ResultQuery.Leaps.NEVER);
+    }
+
     private CompletableFuture<byte[]> result(int windowEnd) {
         char kind = script.charAt(windowEnd);
         return kind == 'F'
                 ? failedFuture(
                         new SuretyException(ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd))
-                : completedFuture(
-                        """
+                : completedFuture("""
                         {"window_end":%d,"quality":{"complete":%b},"globals":{"rows":%d},"rows":%s,"removed":[]}
-                        """.formatted(windowEnd, kind != 'W', kind == 'G' ? 2 : 1, kind == 'C' ? "[[1]]" : "[]")
-                                .getBytes(UTF_8));
+                        """.formatted(
+                                windowEnd,
+                                kind != 'W',
+                                kind == 'G' ? 2 : 1,
+                                kind == 'C' || kind == '-' ? "[[1]]" : "[]")
+                        .getBytes(UTF_8));
     }
 }

@@ -126,6 +126,12 @@ class SendersTest {
     }
 
     @Test
+    void runsOfLikeResultsAreLeaptAndNotMissed() throws InterruptedException {
+        assertThat(run("Q---QCF---Q", 0, Cursor.before(0)).awaitEnd().missed()).isNull();
+        assertThat(deliveries()).containsExactly("0 whole", "5", "6 query_failed", "10 whole");
+    }
+
+    @Test
     void aChangeOfGlobalsIsSent() throws InterruptedException {
         run("QQGGQC", 0, Cursor.before(0)).awaitEnd();
         assertThat(deliveries()).containsExactly("0 whole", "2", "4", "5");
@@ -174,6 +180,28 @@ class SendersTest {
                     second.getOutputStream().write(bytes);
                     assertThat(node.awaitEnd()).isEqualTo(after(1));
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Content-Length: 2\r\nContent-Length: 2",
+                "Content-Length: 2, 2",
+                "Transfer-Encoding: identity\r\nContent-Length: 2",
+                "Transfer-Encoding: gzip, chunked"
+            })
+    void aStatusCountsThoughItsBodyHasNoClearEnd(String headers) throws Exception {
+        try (ServerSocket plain = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            declare("{url: 'http://127.0.0.1:" + plain.getLocalPort() + "/'}");
+            ScriptedNode node = run("CC", 0, Cursor.before(0));
+            try (Socket first = plain.accept()) {
+                byte[] reply = ("HTTP/1.1 200 OK\r\n" + headers + "\r\n\r\nok").getBytes(StandardCharsets.UTF_8);
+                first.getOutputStream().write(reply);
+                assertThat(node.awaitReport(_ -> true)).isEqualTo(after(0));
+                // The rest of the body would pass for the next reply.
+                plain.accept().close();
             }
         }
     }
