@@ -62,8 +62,17 @@ public interface MqttSessions {
      * Asks for a time for some of a message's rows in one stream.
      *
      * @param keys hashes of their keys, none of which may have had that time before. With none, the time is as wanted.
+     * @param latestMs past which it would rather have none
      */
-    record Wish(long streamId, BitSet rows, List<Integer> keys, long wantedMs) {}
+    record Wish(long streamId, BitSet rows, List<Integer> keys, long wantedMs, long latestMs) {
+        public Wish(long streamId, BitSet rows, List<Integer> keys, long wantedMs) {
+            this(streamId, rows, keys, wantedMs, Long.MAX_VALUE);
+        }
+
+        public Wish noLaterThan(long timeMs) {
+            return new Wish(streamId, rows, keys, wantedMs, timeMs);
+        }
+    }
 
     record Stamp(long streamId, BitSet rows, long timeMs) {}
 

@@ -102,6 +102,7 @@ final class Dispatcher {
                 asked = null;
                 if (ScopedId.local(route.id()) == ScopedId.local(streamId) && !nodes.lostClusterOf(streamId)) {
                     horizon.answer(request, awaited, clock, route.schema().aheadMs());
+                    horizon.noteRemember(route.schema().rememberMs());
                     follow(route);
                 }
             }

@@ -18,6 +18,9 @@ final class Horizon {
 
     private static final Seen NOTHING = new Seen(new Sighting(Long.MIN_VALUE, 0), Long.MIN_VALUE, 0, 0);
 
+    /** For a second's rounding, and nodes' clocks that differ. */
+    private static final long CLOCK_SLACK_MS = 2_000;
+
     private final boolean leased;
     private volatile Seen offered = NOTHING;
     private volatile Seen inUse = NOTHING;
@@ -25,6 +28,7 @@ final class Horizon {
     private long latestRequest;
     private long wanted;
     private long answered;
+    private long leastRememberMs = Long.MAX_VALUE;
 
     /** @param leased whether a sighting is used only after {@link #renewIf} */
     Horizon(boolean leased) {
@@ -40,11 +44,29 @@ final class Horizon {
     @Nullable
     Seen covering(long latestMs, long request) {
         Seen seen = inUse;
-        if (seen.tried >= request || (!seen.equals(NOTHING) && latestMs <= seen.lastTimeMs)) {
+        return !seen.equals(NOTHING) && latestMs <= seen.lastTimeMs ? seen : after(request);
+    }
+
+    /** What is known once a request has ended, or null until it has. */
+    @Nullable
+    Seen after(long request) {
+        Seen seen = inUse;
+        if (seen.tried >= request) {
             return seen;
         }
         wanted = Math.max(wanted, request);
         return null;
+    }
+
+    void noteRemember(long rememberMs) {
+        leastRememberMs = Math.min(leastRememberMs, rememberMs);
+    }
+
+    /** Whether the stream still knows, at one time of its clock, every row that it has saved since another. */
+    boolean remembers(long sinceMs, long atMs) {
+        return sinceMs != NOTHING.sighting.clockMs()
+                && atMs != Sighting.NONE.clockMs()
+                && Math.max(0, atMs - sinceMs) < leastRememberMs - CLOCK_SLACK_MS;
     }
 
     /** Whether a batch waits for a request to end. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,13 @@ final class Lane {
         /** The latest row that was not in the future by some attempt's sighting. None saves a later one that was refused. */
         long lastTimeMs = Long.MIN_VALUE;
 
+        /** The stream's clock from before any attempt. */
+        long firstClockMs = Long.MAX_VALUE;
+
+        /** An answer with forgotten rows, which waits for a later sighting of the clock. */
+        @Nullable
+        Verdicts unconfirmed;
+
         Flight(MergedBatch batch, byte[] encoded, long startedNs, long sightingRequest) {
             this.batch = batch;
             this.encoded = encoded;
@@ -70,13 +78,18 @@ final class Lane {
             this.startedNs = startedNs;
         }
 
-        /** The refusals that another attempt could make untrue. */
-        List<Verdicts.Run> doubtful(Verdicts verdicts) {
+        /**
+         * The refusals that another attempt could make untrue.
+         *
+         * @param remembered whether the stream still knew every row that any attempt had saved
+         */
+        List<Verdicts.Run> doubtful(Verdicts verdicts, boolean remembered) {
             long[] timesMs = batch.readings.longs(batch.readings.schema().timeColumn());
             return verdicts.runs().stream()
                     .filter(run -> atLarge > 1 && run.doubtfulAfterResend())
                     .filter(run -> run.forgotten()
-                            || Arrays.stream(timesMs, run.first(), run.last() + 1)
+                            ? !remembered
+                            : Arrays.stream(timesMs, run.first(), run.last() + 1)
                                     .anyMatch(timeMs -> timeMs <= lastTimeMs))
                     .toList();
         }
@@ -150,8 +163,9 @@ final class Lane {
         if (nowNs < backoffUntilNs) {
             return;
         }
+        flights.stream().filter(flight -> flight.unconfirmed != null).toList().forEach(this::confirm);
         for (Flight flight : flights) {
-            if (!flight.isOut()) {
+            if (!flight.isOut() && flight.unconfirmed == null) {
                 if (flight.attempt > 0) {
                     setWindow(LEAST_WINDOW_ROWS);
                 }
@@ -281,6 +295,7 @@ final class Lane {
             flight.node = node;
             int attempt = ++flight.attempt;
             flight.atLarge++;
+            flight.firstClockMs = Math.min(flight.firstClockMs, seen.sighting().clockMs());
             flight.lastTimeMs = Math.max(flight.lastTimeMs, seen.lastTimeMs());
             node.request(
                     new Message.Ingest(
@@ -294,7 +309,7 @@ final class Lane {
     }
 
     private void receive(Flight flight, int attempt, NodeLink node, Message reply) {
-        if (!flights.contains(flight)) {
+        if (!flights.contains(flight) || flight.unconfirmed != null) {
             return;
         }
         ErrorCode refusal = reply instanceof Message.Failure failure ? failure.code() : null;
@@ -305,18 +320,23 @@ final class Lane {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
-            List<Verdicts.Run> doubtful = flight.doubtful(judged.verdicts());
+            List<Verdicts.Run> doubtful = flight.doubtful(judged.verdicts(), false);
             if (attempt < flight.attempt && doubtful.stream().anyMatch(run -> !run.forgotten())) {
                 // A later attempt goes by a later clock, and its answer will be sure.
                 return;
             }
-            flights.remove(flight);
             if (nodes.nowNs() >= avoidedUntilNs) {
                 avoided.clear();
             }
             backoffNs = 0;
             setWindow(windowRows + flight.batch.size());
-            outbox.complete(flight.batch, judged.verdicts(), doubtful);
+            if (doubtful.stream().anyMatch(Verdicts.Run::forgotten)) {
+                flight.unconfirmed = judged.verdicts();
+                flight.sightingRequest = horizon.nextRequest();
+            } else {
+                flights.remove(flight);
+                outbox.complete(flight.batch, judged.verdicts(), doubtful);
+            }
             dispatch();
         } else if (attempt == flight.attempt) {
             failed(
@@ -325,6 +345,20 @@ final class Lane {
                     reply instanceof Message.Failure failure
                             ? failure.toException()
                             : new SuretyException(ErrorCode.INTERNAL, "a node's reply does not match the batch"));
+        }
+    }
+
+    /** A row is remembered from when it was saved. So if less time than that has passed, no attempt saved a forgotten one. */
+    private void confirm(Flight flight) {
+        Horizon.Seen seen = horizon.after(flight.sightingRequest);
+        if (seen != null && seen.asked() < flight.sightingRequest) {
+            flight.sightingRequest = horizon.nextRequest();
+            backoffUntilNs = nodes.nowNs() + UNAVAILABLE_BACKOFF_NS;
+        } else if (seen != null && flights.remove(flight)) {
+            Verdicts verdicts = Objects.requireNonNull(flight.unconfirmed);
+            boolean remembered =
+                    horizon.remembers(flight.firstClockMs, seen.sighting().clockMs());
+            outbox.complete(flight.batch, verdicts, flight.doubtful(verdicts, remembered));
         }
     }
 

@@ -27,7 +27,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,10 +252,24 @@ class MqttSessionsTest {
     }
 
     @Test
-    void aCleanClientIsServedWhileTheSessionsAreDownAndGetsItsConnackFirst() throws IOException {
+    void withNoSuchMappingACleanClientIsServedWhileTheSessionsAreDown() throws IOException {
+        connect(false);
+        gateway.mappings = gateway.mappings.subList(0, 1);
         sessions.beforeCommit = _ -> new CompletableFuture<>();
         sendConnect(true);
         client.publish(1, "timed", "7,1,1");
+        expect(MqttMessageType.CONNACK);
+        expect(MqttMessageType.PUBACK);
+    }
+
+    @Test
+    void aReadingBehindAConnectIsSavedWhileTheSessionsAreDownAndAnsweredAfterTheConnack() throws Exception {
+        CompletableFuture<Void> back = new CompletableFuture<>();
+        sessions.beforeCommit = _ -> back;
+        sendConnect(true);
+        client.publish(1, "timed", "7,1,1");
+        await(() -> !gateway.saved.isEmpty());
+        back.complete(null);
         expect(MqttMessageType.CONNACK);
         expect(MqttMessageType.PUBACK);
     }
@@ -268,7 +284,7 @@ class MqttSessionsTest {
         assertThat(connect(false)).isTrue();
     }
 
-    /** The first node is too slow to open the session before it welcomes the client. */
+    /** The first node welcomes the client before there is a mapping, and is then slow to open the session. */
     private CompletableFuture<Void> publishAtASlowNode() throws IOException {
         CompletableFuture<Void> asked = new CompletableFuture<>();
         CompletableFuture<Void> caughtUp = new CompletableFuture<>();
@@ -277,7 +293,11 @@ class MqttSessionsTest {
             asked.complete(null);
             return caughtUp;
         };
+        var mappings = gateway.mappings;
+        gateway.mappings = List.of();
         connect(true);
+        gateway.mappings = mappings;
+        gateway.streamsVersion.incrementAndGet();
         client.publish(1, "meter", "1,1");
         expectNoAnswerYet();
         asked.join();
@@ -348,13 +368,16 @@ class MqttSessionsTest {
     }
 
     @Test
-    void aCleanStartThatWasAcceptedWithNoMajorityEndsTheSessionLater() throws Exception {
+    void aCleanStartThatWasAcceptedWithNoSuchMappingEndsTheSessionLater() throws Exception {
         connect(false);
         publish(1, "meter", "1,1");
         expect(MqttMessageType.PUBREC);
         CompletableFuture<Void> majority = new CompletableFuture<>();
         gateway.beforeUpdate = () -> majority;
+        var mappings = gateway.mappings;
+        gateway.mappings = List.of();
         connect(true);
+        gateway.mappings = mappings;
         hangUp();
         majority.complete(null);
         await(() -> sessions.taken.stream().anyMatch(step -> step instanceof MqttSessions.Open it && !it.mayResume()));
@@ -602,13 +625,78 @@ class MqttSessionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the node that accepted it knows of it", withExceptions = AssertionError.class)
-    void aCleanStartHoldsThoughItsNodeNeverReachesTheSessions() throws IOException {
+    void aCleanStartIsAcceptedOnlyOnceEveryNodeWouldKnowOfIt() throws Exception {
         connect(false);
-        CompletableFuture<Void> asked = new CompletableFuture<>();
-        sessions.beforeCommit = _ -> asked.complete(null) ? new CompletableFuture<>() : completedFuture(null);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        sessions.beforeCommit = _ -> {
+            sessions.beforeCommit = _ -> completedFuture(null);
+            return new CompletableFuture<Void>().completeOnTimeout(null, 3, TimeUnit.SECONDS);
+        };
         connect(true);
-        asked.join();
         assertThat(connect(false)).isFalse();
+        assertThatAnEqualReadingCounts();
+    }
+
+    @Test
+    void aMessageAtQos0IsTriedAgainAfterAPauseLongerThanItsPatience() throws Exception {
+        connect(true);
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            return CompletableFuture.runAsync(
+                    () -> {
+                        gateway.horizonMs = 27_000;
+                        throw SuretyException.unavailable("no reply");
+                    },
+                    CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS));
+        };
+        client.publish(0, AT_MOST_ONCE, "meter", "1,1".getBytes(UTF_8));
+        publish(1, "meter", "1,2");
+        expect(MqttMessageType.PUBREC);
+        assertThat(loadsByTime(1)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aMessageAtQos0ThatIsGivenUpIsKept() throws Exception {
+        connect(true);
+        gateway.beforeIngest = () -> CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        client.publish(0, AT_MOST_ONCE, "timed", "7,1,1".getBytes(UTF_8));
+        expect(MqttMessageType.DISCONNECT);
+        assertThat(gateway.kept.read(0, Long.MAX_VALUE).join()).hasSize(1);
+    }
+
+    /** Has the node read the loads 1 to 30 of one key before it saves any. */
+    private List<Long> sendABacklog() throws IOException {
+        connect(false);
+        CompletableFuture<Void> allRead = new CompletableFuture<>();
+        sessions.beforeCommit = _ -> allRead;
+        List<Long> loads = LongStream.rangeClosed(1, 30).boxed().toList();
+        for (long load : loads) {
+            publish((int) load, "meter", "1," + load);
+        }
+        expectNoAnswerYet();
+        expectNoAnswerYet();
+        allRead.complete(null);
+        for (var _ : loads) {
+            assertThat(client.readAck().reasonCode()).isZero();
+        }
+        return loads;
+    }
+
+    @Test
+    void aKeysBacklogSharesABatch() throws IOException {
+        assertThat(sendABacklog()).isEqualTo(loadsByTime(1));
+        assertThat(gateway.batches).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBacklogStaysInOrderThoughItsFirstSecondHasClosed(boolean firstReplyIsLost) throws IOException {
+        gateway.horizonMs = 17_990;
+        gateway.closedBeforeMs = 8_000;
+        gateway.beforeIngest = () -> firstReplyIsLost && gateway.batches.get() == 1
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("no reply"))
+                : completedFuture(null);
+        assertThat(sendABacklog()).isEqualTo(loadsByTime(1));
     }
 }

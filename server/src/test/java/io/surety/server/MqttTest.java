@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,18 +96,27 @@ class MqttTest {
 
     @Test
     void mergesManyConnectionsIntoFewBatches() throws IOException {
+        // How a burst falls into rounds is up to the scheduler, so the merger's own thread waits for them all.
+        assertFewBatches(200, judging -> CompletableFuture.completedFuture(judging.join()));
+    }
+
+    @Test
+    void mergesWhatComesWhileABatchIsOut() throws IOException {
+        assertFewBatches(25, judging -> judging);
+    }
+
+    private void assertFewBatches(int burst, UnaryOperator<CompletableFuture<Void>> holdUntil) throws IOException {
         CompletableFuture<Void> judging = new CompletableFuture<>();
-        gateway.beforeIngest = () -> judging;
+        gateway.beforeIngest = () -> holdUntil.apply(judging);
         for (int home = 0; home < 200; home++) {
             connect(MqttVersion.MQTT_5, "home" + home);
         }
         long startNs = System.nanoTime();
-        // Few at a time, since a loop that finds many messages at one look sends them as a batch of their own.
-        for (int first = 0; first < 200; first += 25) {
-            for (int home = first; home < first + 25; home++) {
+        for (int first = 0; first < 200; first += burst) {
+            for (int home = first; home < first + burst; home++) {
                 clients.get(home).publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
             }
-            awaitRead(clients.subList(first, first + 25));
+            awaitRead(clients.subList(first, first + burst));
         }
         // A loop passes on what it has read before it looks again.
         awaitRead(clients);

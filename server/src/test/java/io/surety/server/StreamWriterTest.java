@@ -103,17 +103,41 @@ class StreamWriterTest {
 
     @Test
     void neverSaysLateForARowThatALostAttemptMayHaveSaved() throws Exception {
-        StreamWriter writer = open(ClientOptions.DEFAULTS);
-        cluster.gateways.forEach(gateway -> gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED);
+        StreamWriter writer = openForgetful();
         ReadingBatch forgotten = readings(1, 1);
         forgotten.longs(0)[0] = -1;
         assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
 
-        cluster.gateways.getFirst().beforeIngest =
-                () -> CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
+        cluster.gateways.getFirst().beforeIngest = () -> loseTheReplyFor(FakeGateway.SCHEMA.rememberMs());
         CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
         assertThatThrownBy(writer.send(forgotten)::join).hasMessageContaining("unknown whether");
         assertThat(timely.join().refused()).isZero();
+    }
+
+    @Test
+    void anOldRowIsLateIfTheResendTookLessThanTheStreamRemembers() throws Exception {
+        StreamWriter writer = openForgetful();
+        cluster.gateways.getFirst().beforeIngest = () -> loseTheReplyFor(2_000);
+        ReadingBatch oneIsOld = readings(1, 5);
+        oneIsOld.longs(0)[0] = -1;
+        Verdicts verdicts = writer.send(oneIsOld).join();
+        assertThat(verdicts.of(0)).isEqualTo(Verdict.LATE);
+        assertThat(verdicts.refused()).isOne();
+    }
+
+    private StreamWriter openForgetful() throws IOException {
+        cluster = new FakeCluster(64 << 20);
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.horizonMs = 3_600_000;
+            gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        }
+        return open(ClientOptions.DEFAULTS);
+    }
+
+    private CompletableFuture<Void> loseTheReplyFor(long clockMs) {
+        long horizonMs = cluster.gateways.getFirst().horizonMs + clockMs;
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = horizonMs);
+        return CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
     }
 
     /** Sends a row at 2 s to a node that holds it and drops the connection. The resend is told `future`. */
@@ -318,17 +342,16 @@ class StreamWriterTest {
 
     @Test
     void flushReportsASendThatFailedAsDoubtful() throws Exception {
-        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        StreamWriter writer = openForgetful();
         Thread flusher = Thread.currentThread();
         AtomicInteger calls = new AtomicInteger();
         AtomicBoolean flushing = new AtomicBoolean();
         for (FakeGateway gateway : cluster.gateways) {
             gateway.closedBeforeMs = 1;
-            gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
             gateway.beforeIngest =
                     () -> calls.incrementAndGet() > 1 && flushing.get() && flusher.getState() == Thread.State.WAITING
                             ? after(0)
-                            : CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
+                            : loseTheReplyFor(FakeGateway.SCHEMA.rememberMs());
         }
         CompletableFuture<Verdicts> doubtful = writer.send(readings(1, 1));
         assertThatThrownBy(() -> {

@@ -56,18 +56,26 @@ final class SessionCalls {
             new Codec<>(SessionCalls::writeReply, SessionCalls::readReply).list());
 
     private static final Codec<List<Integer>> PACKET_IDS = PACKET_ID.list();
-    private static final Codec<Wish> WISH = new Codec<>(
-            (out, wish) -> {
-                KEYS.write(out.putSigned(wish.streamId()).putBytes(wish.rows().toByteArray()), wish.keys());
-                out.putSigned(wish.wantedMs());
-            },
-            in -> new Wish(in.getSigned(), BitSet.valueOf(in.getBytes()), KEYS.read(in), in.getSigned()));
 
     private SessionCalls() {}
 
     /** Reads that format, and writes the current one. */
     static Codec<List<Step>> steps(Format format) {
         return new Codec<Step>(SessionCalls::writeStep, in -> readStep(in, format)).list();
+    }
+
+    private static void writeWish(ByteWriter out, Wish wish) {
+        KEYS.write(out.putSigned(wish.streamId()).putBytes(wish.rows().toByteArray()), wish.keys());
+        out.putSigned(wish.wantedMs()).putSigned(wish.latestMs());
+    }
+
+    private static Wish readWish(ByteReader in, Format format) {
+        return new Wish(
+                in.getSigned(),
+                BitSet.valueOf(in.getBytes()),
+                KEYS.read(in),
+                in.getSigned(),
+                format.added(in, Long.MAX_VALUE));
     }
 
     private static void writePacket(ByteWriter out, Packet packet) {
@@ -86,7 +94,7 @@ final class SessionCalls {
                 CONNECTION.write(out.putByte(0), open.connection());
                 out.putBoolean(open.mayResume()).putSigned(open.earliestMs()).putSigned(open.latestMs());
             }
-            case TakeTime take -> WISH.write(out.putByte(1), take.wish());
+            case TakeTime take -> writeWish(out.putByte(1), take.wish());
             case InSession(Caller caller, Action action) -> {
                 CONNECTION.write(out.putByte(2), caller.connection());
                 writeAction(
@@ -106,7 +114,7 @@ final class SessionCalls {
                         in.getBoolean(),
                         format.added(in, UNKNOWN_CLOCK),
                         format.added(in, UNKNOWN_CLOCK));
-            case 1 -> new TakeTime(WISH.read(in));
+            case 1 -> new TakeTime(readWish(in, format));
             default ->
                 new InSession(
                         new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint(), in.getSigned()),
@@ -118,7 +126,7 @@ final class SessionCalls {
         switch (action) {
             case Bind bind -> {
                 writePacket(out.putByte(0), bind.packet());
-                WISH.write(out, bind.wish());
+                writeWish(out, bind.wish());
                 out.putBoolean(bind.renew());
             }
             case Answer answer -> {
@@ -136,7 +144,7 @@ final class SessionCalls {
 
     private static Action readAction(ByteReader in, Format format) {
         return switch (in.getCount(4)) {
-            case 0 -> new Bind(readPacket(in, format), WISH.read(in), in.getBoolean());
+            case 0 -> new Bind(readPacket(in, format), readWish(in, format), in.getBoolean());
             case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean(), format.addedText(in));
             case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
             case 3 -> new Close(in.getVarint(), format.added(in, Close.SAME_EXPIRY));

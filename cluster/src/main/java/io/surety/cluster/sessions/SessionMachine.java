@@ -255,7 +255,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     private @Nullable Stamp stamp(Wish wish, BitSet rows) {
-        OptionalLong timeMs = stamps.take(wish.keys(), wish.wantedMs(), clockMs, rules);
+        OptionalLong timeMs = stamps.take(wish.keys(), wish.wantedMs(), wish.latestMs(), clockMs, rules);
         return timeMs.isPresent() ? new Stamp(wish.streamId(), rows, timeMs.getAsLong()) : null;
     }
 

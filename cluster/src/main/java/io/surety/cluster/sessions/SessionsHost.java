@@ -1,5 +1,6 @@
 package io.surety.cluster.sessions;
 
+import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Step;
 import io.surety.cluster.services.NodeServices;
@@ -30,7 +31,10 @@ public final class SessionsHost extends SideHost {
         machine = new SessionMachine(all.indexOf(entry), all.size());
         group = open(machine, brandNew);
         links.leaders().open(entry.name(), group, loop).serve(SessionCalls.TAKE, steps -> {
-            DiskWatch.requireRoom(group.status());
+            // Devices must still connect, since their partitions may have room.
+            if (!steps.stream().allMatch(Open.class::isInstance)) {
+                DiskWatch.requireRoom(group.status());
+            }
             return propose(requireClusterTimeMs(), steps);
         });
         repeatUntilDeleted(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);

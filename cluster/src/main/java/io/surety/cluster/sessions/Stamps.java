@@ -46,9 +46,9 @@ final class Stamps {
 
     /**
      * Takes this group's first millisecond from the wanted one that follows every time these keys have had. It may be
-     * ahead of the clock, and there is none if it would be far ahead.
+     * ahead of the clock, and there is none if it would be far ahead, or past the latest.
      */
-    OptionalLong take(List<Integer> keys, long wantedMs, long nowMs, Format rules) {
+    OptionalLong take(List<Integer> keys, long wantedMs, long latestMs, long nowMs, Format rules) {
         if (keys.isEmpty()) {
             return OptionalLong.of(wantedMs);
         } else if ((rules == Format.FIRST || keysByMs.isEmpty() ? floorMs : keysByMs.lastKey())
@@ -70,7 +70,7 @@ final class Stamps {
         while (keysByMs.containsKey(timeMs) && keys.stream().anyMatch(keysByMs.get(timeMs)::contains)) {
             timeMs += groups;
         }
-        if (timeMs > nowMs + MAX_LEAD_MS) {
+        if (timeMs > Math.min(latestMs, nowMs + MAX_LEAD_MS)) {
             return OptionalLong.empty();
         }
         Set<Integer> taken = keysByMs.computeIfAbsent(timeMs, _ -> new LinkedHashSet<>());

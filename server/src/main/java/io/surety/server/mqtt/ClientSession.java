@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientSession {
     private static final Duration OPEN_PATIENCE = Duration.ofSeconds(5);
-    private static final long FLEETING_PATIENCE_MS = 1_000;
 
     private final Publisher publisher;
     private final Device device;
@@ -81,27 +80,13 @@ final class ClientSession {
     CompletableFuture<@Nullable Opened> begin() {
         if (device.isFleeting() && !publisher.anyMappingStamps()) {
             // A mapping that has gone may have left it a session.
-            var _ = oweCleanStart();
+            publisher.endings.owe(connection.client(), opening(false), loop);
             return CompletableFuture.completedFuture(null);
         }
-        ready = insist(OPEN_PATIENCE, this::openIfUsed);
-        CompletableFuture<@Nullable Opened> begun = ready.thenApply(_ -> opened);
-        if (!device.isFleeting()) {
-            return begun;
-        }
-        // It may never need a time, so it does not depend on the sessions.
-        CompletableFuture<@Nullable Opened> soon = begun.copy();
-        Runnable goWithout = () -> {
-            if (!soon.isDone() && oweCleanStart()) {
-                soon.complete(null);
-            }
-        };
-        var _ = loop.schedule(goWithout, FLEETING_PATIENCE_MS, TimeUnit.MILLISECONDS);
-        return soon;
-    }
-
-    private boolean oweCleanStart() {
-        return publisher.endings.owe(connection.client(), opening(false), loop);
+        // A clean client waits too. If only this node knew that its session had ended, the old ids could swallow
+        // readings.
+        ready = insist(device.isFleeting() ? Visit.PATIENCE : OPEN_PATIENCE, this::openIfUsed);
+        return ready.thenApply(_ -> opened);
     }
 
     private Open opening(boolean mayResume) {
@@ -166,6 +151,11 @@ final class ClientSession {
                 && Topics.streamNamedBy(topic).isEmpty();
     }
 
+    /** Whether the session is known to have had nothing under its id. */
+    boolean isNew(Publication publication) {
+        return publication.packetId == 0 || (opened != null && !numbersById.containsKey(publication.packetId));
+    }
+
     /** Makes one attempt. */
     CompletableFuture<Reply> bind(Publication publication, Wish wish, boolean renew) {
         if (publication.packetId == 0) {
@@ -223,7 +213,7 @@ final class ClientSession {
             Step last = stepOf(opened, new Close(answeredThrough, lastExpiryMs));
             var _ = insist(Visit.PATIENCE, () -> take(last)).whenComplete((_, thrown) -> {
                 if (thrown != null && lastExpiryMs != Close.SAME_EXPIRY) {
-                    var _ = publisher.endings.owe(connection.client(), last, loop);
+                    publisher.endings.owe(connection.client(), last, loop);
                 }
             });
         }

@@ -7,6 +7,7 @@ import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
+import io.surety.server.text.MessageReader;
 import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,7 +108,9 @@ final class Delivery {
         }
         MessageRows rows;
         try {
-            rows = destination.read(message.payload(), MAX_ROWS + 1);
+            StreamsView.Stream stream = destination.stream();
+            MessageReader reader = new MessageReader(stream.definition(), () -> view.clockMs(stream.id()));
+            rows = destination.read(reader, message.payload(), MAX_ROWS + 1);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

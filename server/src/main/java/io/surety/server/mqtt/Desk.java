@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.EventLoop;
+import io.surety.api.Gateway;
 import io.surety.api.StreamsView;
 import io.surety.server.request.Arrival;
 import io.surety.server.text.MessageReader;
@@ -30,8 +31,9 @@ final class Desk {
         @Nullable
         Round open;
 
-        Tray(StreamsView.Stream stream) {
-            reader = new MessageReader(stream.definition().schema());
+        Tray(StreamsView.Stream stream, Gateway gateway) {
+            reader = new MessageReader(
+                    stream.definition(), () -> gateway.streams().clockMs(stream.id()));
         }
 
         void keep(Round used) {
@@ -100,7 +102,7 @@ final class Desk {
             return false;
         }
         Topics.Destination destination = destinations.getFirst();
-        Tray tray = trays.computeIfAbsent(destination.stream(), Tray::new);
+        Tray tray = trays.computeIfAbsent(destination.stream(), stream -> new Tray(stream, port.publisher.gateway));
         Round round = tray.open;
         if (round == null) {
             round = tray.spare.isEmpty()

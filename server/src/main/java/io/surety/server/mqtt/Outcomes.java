@@ -55,7 +55,7 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
         if (attempt != null) {
             lease.overdraw(bytes);
             delivery.resume(attempt);
-            return delivery.result;
+            return keepIfGivenUp(visit, delivery.result);
         }
         try {
             client.role.require(Set.of(Role.INGEST));
@@ -72,7 +72,27 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
                     : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));
         }
         delivery.start();
-        return delivery.result;
+        return keepIfGivenUp(visit, delivery.result);
+    }
+
+    /** A message that will not be sent again must not vanish. */
+    private CompletableFuture<List<Refusal>> keepIfGivenUp(Visit visit, CompletableFuture<List<Refusal>> result) {
+        if (visit.mayBeSentAgain()) {
+            return result;
+        }
+        return result.exceptionallyComposeAsync(
+                thrown -> {
+                    Message message = visit.publication().message;
+                    SuretyException unknown = SuretyException.unavailable("its readings may or may not be saved: "
+                            + Failures.explain(thrown).detail());
+                    return keep(
+                                    message,
+                                    Refusal.of(Topics.streamNamedBy(message.topic()), unknown),
+                                    Keeping.Worth.LITTLE)
+                            .handle((_, _) -> result)
+                            .thenCompose(failed -> failed);
+                },
+                visit.loop());
     }
 
     private CompletableFuture<Outcome> keep(Publication publication, MqttQoS qos, List<Refusal> refusals) {

@@ -24,16 +24,13 @@ final class OwedEndings {
         this.sessions = sessions;
     }
 
-    /** Returns false if there is no room for it. */
-    synchronized boolean owe(long client, Step ending, EventLoop loop) {
-        if (byClient.size() >= MAX_OWED) {
-            return false;
+    synchronized void owe(long client, Step ending, EventLoop loop) {
+        if (byClient.size() < MAX_OWED) {
+            byClient.put(client, ending);
         }
-        byClient.put(client, ending);
         if (!trying) {
             trySoon(loop);
         }
-        return true;
     }
 
     /** Puts a client's ahead of its next step from this node. */

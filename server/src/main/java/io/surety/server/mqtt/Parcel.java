@@ -194,7 +194,7 @@ final class Parcel {
     }
 
     /** Those of one visit. */
-    private final class Attempts {
+    private final class Attempts implements Convoy.Member {
         final CompletableFuture<Void> over = new CompletableFuture<>();
         private final Visit visit;
         private boolean attemptAtLarge;
@@ -203,25 +203,72 @@ final class Parcel {
         /** One of a line of messages for a key cannot wait for others to share its batch. */
         private boolean queued;
 
+        /** Those that share its next attempt. */
+        private Convoy convoy = Convoy.NONE;
+
+        /** Of an attempt that an earlier message made for it. */
+        private @Nullable CompletableFuture<Verdicts> sharedOutcome;
+
         Attempts(Visit visit) {
             this.visit = visit;
         }
 
         /** Joins the line of each key, and gives what starts the attempts. */
         Runnable takeTurn() {
-            CompletableFuture<?> turn = visit.device().keyOrder.turnToSave(timelessKeys(), over);
+            CompletableFuture<?> turn = visit.device().keyOrder.turnToSave(this, timelessKeys(), over);
             queued = !turn.isDone();
             return () -> {
                 var _ = turn.whenCompleteAsync(
                         (_, earlierGivenUp) -> {
                             if (earlierGivenUp != null && visit.mayBeSentAgain()) {
                                 giveUp(Failures.explain(earlierGivenUp));
+                            } else if (sharedOutcome != null) {
+                                await(sharedOutcome);
                             } else {
                                 stampAndSend();
                             }
                         },
                         visit.loop());
             };
+        }
+
+        @Override
+        public long streamId() {
+            return stream.id();
+        }
+
+        @Override
+        public ReadingBatch readings() {
+            return Objects.requireNonNull(open).readings();
+        }
+
+        @Override
+        public boolean mayFollow() {
+            return !bound && isAllTimeless() && visit.session().isNew(visit.publication());
+        }
+
+        private boolean isAllTimeless() {
+            return timeless().length == rowsInMessage;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> stampBy(long latestMs) {
+            return visit.session()
+                    .bind(visit.publication(), wish(wantedMs()).noLaterThan(latestMs), false)
+                    .handle((reply, thrown) -> {
+                        if (reply instanceof Stamped times && !times.inherited()) {
+                            take(times);
+                            return true;
+                        }
+                        // It may have been given a time, which one before it could yet pass. So it takes a new one.
+                        bound = thrown != null && !visit.publication().repeated;
+                        return false;
+                    });
+        }
+
+        @Override
+        public void attempted(CompletableFuture<Verdicts> outcome) {
+            sharedOutcome = outcome;
         }
 
         void send() {
@@ -233,23 +280,23 @@ final class Parcel {
             }
             Chunk chunk = Objects.requireNonNull(open);
             Arrival since = visit.mayBeSentAgain() ? visit.arrival() : Arrival.now(publisher.gateway);
-            var _ = publisher
-                    .save(
-                            topics,
-                            stream,
-                            chunk,
-                            since,
-                            queued && needTime.cardinality() == rowsInMessage,
-                            () -> requireNoRowWasAhead(chunk.readings()))
-                    .whenCompleteAsync(
-                            (verdicts, thrown) -> {
-                                if (thrown == null) {
-                                    judged(chunk, verdicts);
-                                } else {
-                                    failed(Failures.explainIngest(thrown));
-                                }
-                            },
-                            visit.loop());
+            boolean prompt = queued && needTime.cardinality() == rowsInMessage;
+            Runnable lastCheck = () -> requireNoRowWasAhead(chunk.readings());
+            await(convoy.send(chunk, rows -> publisher.save(topics, stream, rows, since, prompt, lastCheck)));
+            convoy = Convoy.NONE;
+        }
+
+        private void await(CompletableFuture<Verdicts> outcome) {
+            Chunk chunk = Objects.requireNonNull(open);
+            var _ = outcome.whenCompleteAsync(
+                    (verdicts, thrown) -> {
+                        if (thrown == null) {
+                            judged(chunk, verdicts);
+                        } else {
+                            failed(Failures.explainIngest(thrown));
+                        }
+                    },
+                    visit.loop());
         }
 
         /** No other node can have called a stamped row `future`, since it would have given it another time. */
@@ -324,12 +371,7 @@ final class Parcel {
             messageRows = Arrays.stream(again)
                     .map(reading -> messageRows[chunk.rowOfReading()[reading]])
                     .toArray();
-            open = new Chunk(
-                    chunk.readings().select(again),
-                    IntStream.range(0, again.length).toArray(),
-                    List.of(),
-                    new long[again.length],
-                    List.of());
+            open = chunkOf(chunk.readings().select(again));
             attemptAtLarge = false;
             leftInDoubt = false;
             retry(0, this::stampAndSend, tooSlow());
@@ -374,8 +416,12 @@ final class Parcel {
             }
         }
 
+        private long wantedMs() {
+            return arrivalMs == StreamsView.UNKNOWN_CLOCK ? clockMs() : arrivalMs;
+        }
+
         void stampAndSend() {
-            long timeMs = arrivalMs == StreamsView.UNKNOWN_CLOCK ? clockMs() : arrivalMs;
+            long timeMs = wantedMs();
             if (timeMs == StreamsView.UNKNOWN_CLOCK) {
                 setTime(needTime, NO_TIME_MS);
                 send();
@@ -435,15 +481,28 @@ final class Parcel {
             return publisher.gateway.streams().clockMs(stream.id());
         }
 
-        /** A time that is ahead of the clock is waited for, since it could be `future`. */
-        private void sendWith(Stamped times) {
+        private void take(Stamped times) {
             times.stamps().forEach(stamp -> setTime(stamp.rows(), stamp.timeMs()));
             bound = true;
             leftInDoubt = times.inherited();
             arrivalMs = StreamsView.UNKNOWN_CLOCK;
-            long nowMs = clockMs();
+        }
+
+        private void sendWith(Stamped times) {
+            take(times);
             long latestMs =
                     times.stamps().stream().mapToLong(Stamp::timeMs).max().orElseThrow();
+            boolean mayLead = isAllTimeless() && !leftInDoubt;
+            var _ = Convoy.form(this, mayLead ? visit.device().keyOrder.behind(this) : List.of())
+                    .thenAccept(formed -> {
+                        convoy = formed;
+                        sendAt(Math.max(latestMs, formed.latestMs()));
+                    });
+        }
+
+        /** A time that is ahead of the clock is waited for, since it could be `future`. */
+        private void sendAt(long latestMs) {
+            long nowMs = clockMs();
             if (nowMs != StreamsView.UNKNOWN_CLOCK && latestMs > nowMs) {
                 retry(Math.min(latestMs - nowMs, MqttSessions.MAX_LEAD_MS), this::send, tooSlow());
             } else {
@@ -479,6 +538,15 @@ final class Parcel {
         private void giveUp(SuretyException unknown) {
             publisher.giveUp(over, stream.name(), unknown);
         }
+    }
+
+    static Chunk chunkOf(ReadingBatch readings) {
+        return new Chunk(
+                readings,
+                IntStream.range(0, readings.size()).toArray(),
+                List.of(),
+                new long[readings.size()],
+                List.of());
     }
 
     private static SuretyException tooSlow() {

@@ -25,6 +25,8 @@ final class Publication {
     /** Why an earlier send of it was kept, or else empty. */
     String keptFor = "";
 
+    final TimeTried tried = new TimeTried();
+
     private final long earliestMs;
     private @Nullable Packet packet;
 

@@ -17,7 +17,6 @@ import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -241,12 +240,7 @@ final class Round implements Sender {
                 failure = cause;
             }
         }
-        Chunk chunk = new Chunk(
-                readings.select(IntStream.range(from, to).toArray()),
-                IntStream.range(0, to - from).toArray(),
-                List.of(),
-                new long[to - from],
-                List.of());
+        Chunk chunk = Parcel.chunkOf(readings.select(IntStream.range(from, to).toArray()));
         return new Parcel.Attempt(stream, chunk, verdicts.build(to - from), failure);
     }
 

@@ -28,7 +28,9 @@ record Visit(Device device, ClientSession session, Publication publication, Arri
 
     /** Returns false, and does nothing, if the message has waited too long. */
     boolean retry(long delayMs, Runnable step) {
-        if (arrival.waitedNs() >= PATIENCE.toNanos()) {
+        // What will not come again must outlast a pause of this node.
+        long spentNs = mayBeSentAgain() ? arrival.waitedNs() : publication.tried.afterAttemptNs(arrival.waitedNs());
+        if (spentNs >= PATIENCE.toNanos()) {
             return false;
         }
         var _ = device.channel.eventLoop().schedule(step, delayMs, TimeUnit.MILLISECONDS);

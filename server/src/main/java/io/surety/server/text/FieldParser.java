@@ -29,7 +29,7 @@ final class FieldParser {
     final Times times;
     private final Form[] forms;
 
-    FieldParser(StreamSchema schema, TextOptions options, DecimalMarks marks) {
+    FieldParser(StreamSchema schema, TextOptions options, DecimalMarks marks, boolean hasPlacer) {
         forms = new Form[schema.columns().size()];
         for (int column = 0; column < forms.length; column++) {
             forms[column] = new Form(
@@ -37,7 +37,7 @@ final class FieldParser {
                     schema.identifies(column) ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP,
                     new Numbers(marks, column));
         }
-        times = new Times(schema, options, forms[schema.timeColumn()].numbers);
+        times = new Times(schema, options, forms[schema.timeColumn()].numbers, hasPlacer);
     }
 
     void restart(DecimalMarks ofNextText) {

@@ -4,6 +4,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.StreamDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageReader {
     private final StreamSchema schema;
+    private final @Nullable LiveHour hour;
     private final DeviceJson json = new DeviceJson();
     private final Map<MappedMessages, Messages> csvReaders = new HashMap<>();
     /** Under null is the one for JSON that no mapping takes. */
@@ -36,6 +39,13 @@ public final class MessageReader {
 
     public MessageReader(StreamSchema schema) {
         this.schema = schema;
+        hour = null;
+    }
+
+    /** @param clockMs the stream's, by which it places local times that occur twice */
+    public MessageReader(StreamDefinition stream, LongSupplier clockMs) {
+        schema = stream.schema();
+        hour = new LiveHour(stream, clockMs);
     }
 
     /**
@@ -85,14 +95,14 @@ public final class MessageReader {
             return new MessageRows(parts.size() == 1 ? chunkOf(parts.getFirst()) : joinParts(), needTime);
         } else if (forCsv != null && !(forJson > 0 && opensAsJson(payload))) {
             Chunk chunk = csvReaders
-                    .computeIfAbsent(forCsv, _ -> new Messages(schema, forCsv.options(topic)))
+                    .computeIfAbsent(forCsv, _ -> new Messages(schema, forCsv.options(topic), hour))
                     .read(TextReader.Format.CSV, payload, maxRows, rows -> forCsv.supply(topic, rows));
             needTime.set(0, chunk.rows(), forCsv.arrivalTime());
             return new MessageRows(chunk, needTime);
         } else if (ownFormat == null) {
             return null;
         }
-        ownReader = ownReader != null ? ownReader : new Messages(schema);
+        ownReader = ownReader != null ? ownReader : new Messages(schema, TextOptions.DEFAULTS, hour);
         return new MessageRows(ownReader.read(ownFormat, payload, maxRows), needTime);
     }
 
@@ -136,7 +146,7 @@ public final class MessageReader {
     private RowBuilder partFor(@Nullable MappedMessages mapping, String[] topic) {
         RowBuilder rows = jsonBuilders.get(mapping);
         if (rows == null) {
-            rows = new RowBuilder(schema, mapping == null ? TextOptions.DEFAULTS : mapping.options(topic), 0);
+            rows = new RowBuilder(schema, mapping == null ? TextOptions.DEFAULTS : mapping.options(topic), hour);
             jsonBuilders.put(mapping, rows);
         }
         if (!parts.contains(mapping)) {

@@ -17,13 +17,13 @@ public final class Messages {
     private CsvReadings.@Nullable Opening lastOpening;
 
     public Messages(StreamSchema schema) {
-        this(schema, TextOptions.DEFAULTS);
+        this(schema, TextOptions.DEFAULTS, null);
     }
 
-    Messages(StreamSchema schema, TextOptions options) {
+    Messages(StreamSchema schema, TextOptions options, @Nullable LiveHour hour) {
         this.schema = schema;
         this.options = options;
-        rows = new RowBuilder(schema, options, 0);
+        rows = new RowBuilder(schema, options, hour);
     }
 
     /** As {@link TextReader#read}, for a text's first rows. The next call overwrites the chunk's arrays. */

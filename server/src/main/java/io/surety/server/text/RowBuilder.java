@@ -82,6 +82,11 @@ final class RowBuilder {
         this(schema, options, textBytes, new DecimalMarks(options.decimalMark(), null, schema), null);
     }
 
+    /** For messages, each of which begins with {@link #restart}. */
+    RowBuilder(StreamSchema schema, TextOptions options, @Nullable LiveHour hour) {
+        this(schema, options, 0, new DecimalMarks(options.decimalMark(), null, schema), hour);
+    }
+
     RowBuilder(
             StreamSchema schema,
             TextOptions options,
@@ -91,7 +96,7 @@ final class RowBuilder {
         this.schema = schema;
         this.options = options;
         int columns = schema.columns().size();
-        parser = new FieldParser(schema, options, marks);
+        parser = new FieldParser(schema, options, marks, placer != null);
         makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
         filledIn = new long[columns];
         kept = new KeptText(columns);

@@ -51,11 +51,11 @@ final class Times {
     private @Nullable String lastProblem;
     private long repeatMs;
 
-    Times(StreamSchema schema, TextOptions options, Numbers numbers) {
+    Times(StreamSchema schema, TextOptions options, Numbers numbers, boolean hasPlacer) {
         this.numbers = numbers;
         unitScale = (int) Math.round(Math.log10((double) schema.timeUnitNanos() / 1_000_000));
         repeatedHour = options.repeatedHour();
-        placed = options.placesRepeatedTimes();
+        placed = hasPlacer || options.placesRepeatedTimes();
         format = options.timeFormat() == null ? TimeFormat.ISO : TimeFormat.of(options.timeFormat());
         zone = options.timeZone() != null || schema.timeZone() == null
                 ? options.timeZone()

@@ -10,6 +10,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -104,16 +106,33 @@ class RowShapesTest {
         assertThat(read(CSV, text)).containsExactly("2000");
     }
 
-    @Test
-    @ExpectedToFail("A message's reader has no clock by which to choose the hour")
-    void aDevicesLocalTimeIsReadWhileTheHourRepeats() throws IOException {
-        StreamSchema schema = ManifestCompiler.compile(
-                        STREAM.formatted("", ", time_zone: Europe/Berlin"), new Manifest(List.of(), List.of()))
+    @ParameterizedTest
+    @CsvSource({
+        "00:30:01, 10s, 00:30:00",
+        "01:30:01, 10s, 01:30:00",
+        "00:40:00, 10s, 00:30:00",
+        "01:20:00, 10s, 01:30:00",
+        "00:30:01, 1h,"
+    })
+    void aDevicesLocalTimeIsReadWhileTheHourRepeats(String clock, String ahead, String meant) throws IOException {
+        var stream = ManifestCompiler.compile(
+                        STREAM.formatted("", ", time_zone: Europe/Berlin, ahead: " + ahead),
+                        new Manifest(List.of(), List.of()))
                 .streams()
-                .getFirst()
-                .schema();
+                .getFirst();
         byte[] message = "ts,id,load\n2027-10-31T02:30:00,1,1\n".getBytes(UTF_8);
-        assertThat(new Messages(schema).read(CSV, message, 9).invalid()).isEmpty();
+        Chunk chunk = new MessageReader(stream, () -> onThatNightMs(clock))
+                .read(List.of(), CSV, new String[0], message, 9)
+                .chunk();
+        if (meant == null) {
+            assertThat(chunk.invalid()).singleElement().asString().contains("give its offset");
+        } else {
+            assertThat(chunk.readings().latestMs()).isEqualTo(onThatNightMs(meant));
+        }
+    }
+
+    private static long onThatNightMs(String utcTime) {
+        return Instant.parse("2027-10-31T" + utcTime + "Z").toEpochMilli();
     }
 
     /** Each row's values after its key. The text has ' for each ". */

@@ -172,7 +172,7 @@ class TextReaderTest {
         TextOptions keeping = new TextOptions(
                 UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
         byte[] text = (HEADER + "1,Küche,1,2\n").getBytes(ISO_8859_1);
-        assertThat(new Messages(SCHEMA, keeping).read(CSV, text, 10).textOfRow())
+        assertThat(new Messages(SCHEMA, keeping, null).read(CSV, text, 10).textOfRow())
                 .containsExactly(List.of("1", "", "1", "2", "K" + Character.toString(0xFFFD) + "che"));
     }
 
