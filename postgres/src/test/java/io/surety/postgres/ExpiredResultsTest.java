@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredResultsTest extends Fixture {
     /** THEN is a time, and AGO how long before the newest result it is. */
@@ -34,6 +35,31 @@ class ExpiredResultsTest extends Fixture {
             from (select window_end, max(window_end) over () as t from loads) n where window_end > t - AGO | 50
             from loads a join loads b on b.home = a.home and b.window_end = a.window_end - AGO where a.window_end = (select max(window_end) from loads) | 10
             from loads a join loads b on b.home = a.home and b.window_end between a.window_end - AGO and a.window_end where a.window_end = THEN + AGO | 60
+            from loads where (THEN + AGO) - window_end < AGO | 50
+            from loads where age(THEN + AGO, window_end) < AGO | 50
+            from loads where extract(epoch from window_end) * 1000 > extract(epoch from THEN) * 1000 | 50
+            from loads where window_end::text = THEN::text | 10
+            from loads where coalesce(window_end, seen) > THEN | 50
+            from loads where coalesce(window_end > THEN, false) | 50
+            from loads where (window_end > THEN) is not false | 50
+            from loads where case when odd then window_end > THEN else window_end = THEN + AGO end | 30
+            from loads where window_end > case when odd then THEN else THEN + AGO end | 25
+            from loads where window_end > (select max(window_end) from loads where home = 1) - AGO | 50
+            from loads where window_end > (select max(seen) from loads) - AGO | 60
+            from loads where (select max(window_end) from loads) - window_end < AGO | 50
+            from loads where window_end > (select date_trunc('second', max(window_end)) - AGO from loads) | 50
+            from loads where window_end::timestamp > (select max(window_end::timestamp) - AGO from loads) | 50
+            from loads where window_end > (select window_end - AGO from loads order by window_end desc limit 1) | 50
+            from loads, (select window_end as t from loads where odd order by 1 desc limit 1) n where window_end > t - AGO | 50
+            from loads where window_end in ((select max(window_end) from loads), (select max(window_end) from loads) - AGO) | 20
+            from loads a where window_end > (select max(window_end) - AGO from loads b where a.home = b.home) | 50
+            from (select window_end, max(window_end) over (partition by home) as t from loads) n where window_end > t - AGO | 50
+            from (select window_end, first_value(window_end) over (order by window_end desc) as t from loads) n where window_end > t - AGO | 50
+            from (with l as (select window_end, sum(load) from loads group by 1) select * from l where window_end > (select max(window_end) from l) - AGO) t | 5
+            from kept k join loads l on k.home = l.home and date_trunc('second', k.window_end) = l.window_end where k.window_end > THEN | 50
+            from loads a join loads b on a.home = b.home and a.window_end - b.window_end = AGO where a.window_end = THEN + AGO | 10
+            from generate_series(THEN, THEN + AGO, interval '1 s') g(t) left join loads on window_end = t | 60
+            from (values (THEN), (THEN + AGO)) v(t) join loads on window_end = t | 20
             """)
     void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
         results.tables.add(FakeResults.KEPT);
@@ -45,6 +71,28 @@ class ExpiredResultsTest extends Fixture {
         return "select count(*) "
                 + query.replace("THEN", "to_timestamp(" + (FakeResults.NEWEST - seconds) + ")")
                         .replace("AGO", "interval '" + seconds + " s'");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the picked row is taken for any that is retained", withExceptions = AssertionError.class)
+    void goingBackFromADistinctRowMustBeRetained() {
+        refused(reaching(95, """
+                from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home)
+                where window_end > t - AGO"""), "72000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a subquery's text is not followed", withExceptions = SQLException.class)
+    void aTimeCanBeComparedAsASubquerysText() throws SQLException {
+        assertThat(ask("select count(*) from loads where window_end::text = (select max(window_end)::text from loads)"))
+                .containsExactly("10");
+    }
+
+    @Test
+    void aComputedRangeIsToldToTheSecond() throws SQLException {
+        String query = "from loads where (select max(window_end) from loads where odd) - window_end <= AGO";
+        assertThat(ask(reaching(89, query))).containsExactly("900");
+        refused(reaching(90, query), "72000");
     }
 
     @Test
@@ -65,6 +113,10 @@ class ExpiredResultsTest extends Fixture {
             from loads where window_end <> THEN and window_end not in (THEN - AGO, '2020-01-01') | 880
             from loads where strftime(window_end, '%H:%M') = '08:01' and extract(dow from window_end) = 5 | 400
             from loads where window_end = date_trunc('minute', window_end) | 10
+            from loads where window_end - seen < AGO | 900
+            from loads where window_end::text like '%:30+%' | 20
+            from loads where window_end - date_trunc('minute', window_end) < AGO | 50
+            from (select window_end - lag(window_end) over (order by window_end) as gap from loads) t where gap > AGO | 0
             """)
     void aQueryWithNoStartIsOfWhatIsRetained(String query, String count) throws SQLException {
         assertThat(ask(reaching(5, query))).as(query).containsExactly(count);
@@ -75,6 +127,7 @@ class ExpiredResultsTest extends Fixture {
             window_end::text like '2027-01-15%'
             strftime(window_end, '%Y-%m-%d') = '2027-01-15'
             coalesce(window_end, seen) > '2020-01-01'
+            window_end + home * interval '1 s' > '2020-01-01'
             case when odd then window_end > '2020-01-01' else true end
             """)
     void aConditionThatIsNotUnderstoodNeedsAStart(String condition) throws SQLException {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** One session's tables and queries. */
+/** The tasks as tables, for one query at a time. */
 public final class Database implements AutoCloseable {
     /** DuckDB holds an answer outside its limit on memory. */
     private static final int MAX_ROWS = 1_000_000;
@@ -39,6 +40,7 @@ public final class Database implements AutoCloseable {
 
     private final Sandbox sandbox = new Sandbox();
     private final Catalog catalog = new Catalog(sandbox);
+    private final Picks picks = new Picks();
     private Map<String, String> settings = Map.of();
     private @Nullable Reading reading;
 
@@ -51,6 +53,7 @@ public final class Database implements AutoCloseable {
 
     public Database() throws SQLException {
         new ResultsFunction(catalog, () -> Objects.requireNonNull(reading)).register(sandbox.connection());
+        picks.register(sandbox.connection());
         catalog.create(settings);
     }
 
@@ -113,28 +116,51 @@ public final class Database implements AutoCloseable {
         String code = "from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1);
         String written = sandbox.checked(new SqlText(code, query.quoted()));
         String sql = Repairs.of(written, sandbox);
+        List<JsonNode> plans = new ArrayList<>();
+        boolean inDoubt;
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(written, false));
-            List<JsonNode> plans = new ArrayList<>(sandbox.plans(written, true).values());
+            plans.addAll(sandbox.plans(written, true).values());
             // A common table that is used twice runs once, which hides the range that each use asks for.
             String inlined = COMMON_QUERY.matcher(code).replaceAll("as not materialized ");
             if (!inlined.equals(code)) {
                 plans.addAll(sandbox.plans(sandbox.checked(new SqlText(inlined, query.quoted())), true)
                         .values());
             }
-            PlanFilters.wanted(
-                            plans,
-                            task -> reads.newestWithRows(catalog.table(task).orElseThrow()))
-                    .forEach((task, boxes) -> reads.want(catalog.table(task).orElseThrow(), boxes));
-            if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
+            Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
+            wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
+            inDoubt = doubt(wanted, reads).isPresent();
+            if (sandbox.prepared(
+                            inDoubt ? picks.notedIn(sql, sandbox) : sql, statement -> copy(statement, fields, answer))
+                    > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
                         "an answer may have " + MAX_ROWS + " rows: ask for fewer slides or keys");
             }
         } finally {
             sandbox.execute("ROLLBACK");
         }
+        if (inDoubt) {
+            doubt(wanted(plans, reads, new Trials(sandbox, picks, reads)), reads)
+                    .ifPresent(refusal -> {
+                        throw refusal;
+                    });
+        }
+    }
+
+    private TaskTable table(String task) {
+        return catalog.table(task).orElseThrow();
+    }
+
+    private Map<String, List<Box>> wanted(List<JsonNode> plans, Reading reads, Evidence evidence) {
+        return PlanFilters.wanted(plans, task -> reads.newestWithRows(table(task)), evidence);
+    }
+
+    private Optional<SqlFailure> doubt(Map<String, List<Box>> wanted, Reading reads) {
+        return wanted.entrySet().stream()
+                .flatMap(task -> reads.doubt(table(task.getKey()), task.getValue()).stream())
+                .findFirst();
     }
 
     /** The usual way to ask for the newest result would read all of them, twice. */

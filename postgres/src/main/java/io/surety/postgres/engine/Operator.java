@@ -10,13 +10,13 @@ import tools.jackson.databind.JsonNode;
  *
  * @param newest by task, the window_end of its newest result that has rows
  */
-record Operator(JsonNode node, @Nullable Operator parent, Function<String, OptionalLong> newest) {
+record Operator(JsonNode node, @Nullable Operator parent, Function<String, OptionalLong> newest, Evidence evidence) {
     String type() {
         return Plans.text(node, "type").replace("LOGICAL_", "");
     }
 
     Operator child(int side) {
-        return new Operator(node.path("children").path(side), this, newest);
+        return new Operator(node.path("children").path(side), this, newest, evidence);
     }
 
     static boolean isScan(JsonNode node) {

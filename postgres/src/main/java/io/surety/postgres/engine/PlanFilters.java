@@ -1,5 +1,6 @@
 package io.surety.postgres.engine;
 
+import static io.surety.postgres.engine.Plans.TIMESTAMPTZ;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 import static io.surety.postgres.engine.Plans.typeOfConstant;
@@ -24,14 +25,13 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Finds the rows that a query can use, in DuckDB's optimized plan. There constants are folded, and each filter is near
  * its scan. The filters still run, so whatever is not understood here only costs time, unless it is a range of time: that might
- * reach into results that are gone, and is marked as {@link Box#UNCLEAR}.
+ * reach into results that are gone, and is {@link Box#UNCLEAR} until there is {@link Evidence}.
  *
  * @param input the operator whose columns the conditions refer to
  */
 record PlanFilters(Operator input) {
     static final List<Box> ALL = List.of(Box.ALL);
     static final List<Box> UNCLEAR = List.of(Box.UNCLEAR);
-    private static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
     private static final BigDecimal FAR_SECONDS = BigDecimal.valueOf(1L << 40);
 
     /** What these make of a time comes round again, so a condition on it asks for no range. Any other may. */
@@ -42,9 +42,10 @@ record PlanFilters(Operator input) {
     private static final Pattern RECURRING_FORMAT = Pattern.compile("(?:[^%]|%-?[aAbBdfgHIjmMpSuwzZ])*+");
 
     /** By task. */
-    static Map<String, List<Box>> wanted(List<JsonNode> plans, Function<String, OptionalLong> newest) {
+    static Map<String, List<Box>> wanted(
+            List<JsonNode> plans, Function<String, OptionalLong> newest, Evidence evidence) {
         Map<String, List<Box>> wanted = new HashMap<>();
-        plans.forEach(plan -> visit(new Operator(plan, null, newest), ALL, wanted));
+        plans.forEach(plan -> visit(new Operator(plan, null, newest, evidence), ALL, wanted));
         return wanted;
     }
 
@@ -100,11 +101,15 @@ record PlanFilters(Operator input) {
         if (!followsTime(own.term()) || comparison.matches("COMPARE_(NOTEQUAL|DISTINCT_FROM)")) {
             return ALL;
         }
-        List<Box> times = new Times(-own.seconds()).of(Plans.side(condition, 1 - side), otherInput);
-        int strict = comparison.endsWith("THAN") ? 1 : 0;
+        JsonNode other = Plans.side(condition, 1 - side);
         if (!isTime(own.term())) {
-            return times.equals(ALL) ? ALL : UNCLEAR;
-        } else if (comparison.contains(side == 0 ? "GREATER" : "LESS")) {
+            return Times.haveNoStart(Times.TO_COMPUTE.of(other, otherInput))
+                    ? ALL
+                    : solved(condition, comparison, side == 0 ? input : otherInput, side == 0 ? otherInput : input);
+        }
+        List<Box> times = new Times(-own.seconds()).of(other, otherInput);
+        int strict = comparison.endsWith("THAN") ? 1 : 0;
+        if (comparison.contains(side == 0 ? "GREATER" : "LESS")) {
             return times.stream()
                     .map(box -> Box.between(box.from(), Box.ALL.until()).later(strict))
                     .toList();
@@ -116,16 +121,47 @@ record PlanFilters(Operator input) {
         return times;
     }
 
+    /** Trials could miss the one second at which two sides are equal, but not the one at which they cross. */
+    private static List<Box> solved(JsonNode pair, String comparison, Operator left, Operator right) {
+        if (!comparison.contains("THAN")) {
+            return Box.both(
+                    solved(pair, "COMPARE_LESSTHANOREQUALTO", left, right),
+                    solved(pair, "COMPARE_GREATERTHANOREQUALTO", left, right));
+        }
+        return left.evidence()
+                .passing(formula -> Formula.comparison(
+                        comparison, formula.of(Plans.side(pair, 0), left), formula.of(Plans.side(pair, 1), right)));
+    }
+
     /** The times to which some conditions hold one of the input's columns. */
     List<Box> rangesOf(int column, JsonNode conditions) {
         return isTime(column) ? all(conditions) : ALL;
     }
 
     boolean isTime(int column) {
+        return isTime(reference(column));
+    }
+
+    /** One of the input's columns as it was computed, as far down as that is known. */
+    JsonNode definitionOf(int column) {
+        JsonNode origin = originOf(reference(column));
+        if (origin == null || origin.isMissingNode()) {
+            return reference(column);
+        }
+        return is(origin, "type", "BOUND_REF")
+                ? below().definitionOf(origin.path("index").asInt(0))
+                : origin;
+    }
+
+    boolean followsTime(int column) {
+        return followsTime(reference(column));
+    }
+
+    private static JsonNode reference(int column) {
         ObjectNode term =
                 Json.MAPPER.createObjectNode().put("type", "BOUND_REF").put("index", column);
         term.putObject("return_type").put("id", TIMESTAMPTZ);
-        return isTime(term);
+        return term;
     }
 
     private List<Box> all(Iterable<JsonNode> conditions) {
@@ -166,8 +202,16 @@ record PlanFilters(Operator input) {
                                 condition.path("upper_inclusive").asBoolean(false)));
             case "OPERATOR_NOT" -> asking(failing(children.path(0)));
             case "COMPARE_NOTEQUAL", "COMPARE_DISTINCT_FROM" ->
-                Plans.typeOf(left).equals("BOOLEAN") ? unknown(condition) : ALL;
+                Plans.typeOf(left).equals("BOOLEAN") || Plans.typeOf(right).equals("BOOLEAN")
+                        ? unknown(condition)
+                        : ALL;
             case "COMPARE_NOT_IN" -> ALL;
+            case "CASE_EXPR" ->
+                condition.findValues("when_expr").stream().anyMatch(this::followsTime)
+                        ? unknown(condition)
+                        : asking(Plans.outcomesOf(condition)
+                                .flatMap(outcome -> passing(outcome).stream())
+                                .toList());
             default -> {
                 JsonNode origin = originOf(condition);
                 yield origin == null ? unknown(condition) : asking(below().passing(origin));
@@ -188,12 +232,21 @@ record PlanFilters(Operator input) {
             case "COMPARE_GREATERTHAN" -> ordered(left, right, true);
             case "COMPARE_GREATERTHANOREQUALTO" -> ordered(left, right, false);
             case "COMPARE_EQUAL", "COMPARE_IN", "COMPARE_BETWEEN" -> ALL;
-            default -> unknown(condition);
+            default -> unknown(opposite(condition));
         };
     }
 
     private List<Box> unknown(JsonNode condition) {
-        return followsTime(condition) ? UNCLEAR : ALL;
+        return followsTime(condition) ? asking(input.evidence().passing(formula -> formula.of(condition, input))) : ALL;
+    }
+
+    private static JsonNode opposite(JsonNode condition) {
+        ObjectNode not = Json.MAPPER
+                .createObjectNode()
+                .put("expression_class", "BOUND_OPERATOR")
+                .put("type", "OPERATOR_NOT");
+        not.putArray("children").add(condition);
+        return not;
     }
 
     /** The fields of a row such as (window_end, home), or none. */
@@ -204,10 +257,7 @@ record PlanFilters(Operator input) {
             return Plans.valueOf(term)
                     .path("children")
                     .valueStream()
-                    .<JsonNode>map(value -> Json.MAPPER
-                            .createObjectNode()
-                            .put("type", "VALUE_CONSTANT")
-                            .set("value", value))
+                    .map(Plans::constant)
                     .toList();
         }
         return is(term, "name", "row") ? term.path("children").valueStream().toList() : List.of();
@@ -254,7 +304,7 @@ record PlanFilters(Operator input) {
     }
 
     /** Whether it depends on window_end, other than by what recurs. */
-    private boolean followsTime(JsonNode term) {
+    boolean followsTime(JsonNode term) {
         if (is(term, "type", "BOUND_REF")) {
             JsonNode origin = originOf(term);
             return origin == null ? columnOf(term) == TableColumn.TIME : below().followsTime(origin);
@@ -315,7 +365,8 @@ record PlanFilters(Operator input) {
     }
 
     /** What one of the input's columns is, in terms of {@link #below}. Null for other terms, and where that is not known. */
-    private @Nullable JsonNode originOf(JsonNode term) {
+    @Nullable
+    JsonNode originOf(JsonNode term) {
         int index = term.path("index").asInt(0);
         return switch (is(term, "type", "BOUND_REF") ? text(input.node(), "type") : "") {
             case "LOGICAL_PROJECTION" -> input.node().path("expressions").path(index);

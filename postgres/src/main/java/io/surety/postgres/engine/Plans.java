@@ -1,11 +1,14 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.wire.PgType;
+import io.surety.query.Json;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the JSON in which DuckDB shows a statement or its plan. */
 final class Plans {
+    static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
+
     private Plans() {}
 
     /** This node, and all that it holds. */
@@ -31,6 +34,10 @@ final class Plans {
     /** Empty if the term is no constant. */
     static String typeOfConstant(JsonNode term) {
         return is(term, "type", "VALUE_CONSTANT") ? term.at("/value/type/id").asString("") : "";
+    }
+
+    static JsonNode constant(JsonNode value) {
+        return Json.MAPPER.createObjectNode().put("type", "VALUE_CONSTANT").set("value", value);
     }
 
     static JsonNode valueOf(JsonNode constant) {
@@ -62,6 +69,18 @@ final class Plans {
             case "INTERVAL" -> PgType.INTERVAL;
             default -> PgType.TEXT;
         };
+    }
+
+    /** Whether it is the check that a subquery has one row. */
+    static boolean checksOneRow(JsonNode term) {
+        return is(term.at("/case_checks/0/then_expr"), "name", "error");
+    }
+
+    /** Of a CASE. */
+    static Stream<JsonNode> outcomesOf(JsonNode choice) {
+        return Stream.concat(
+                choice.path("case_checks").valueStream().map(check -> check.path("then_expr")),
+                Stream.of(choice.path("else_expr")));
     }
 
     /** Of a comparison. */

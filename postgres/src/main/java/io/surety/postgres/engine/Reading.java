@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,26 +73,40 @@ public final class Reading implements AutoCloseable {
         return last;
     }
 
-    /** Settles what every scan of a table reads, and refuses a range that is no longer retained. */
+    /** The newest window_end of any task that it reads. */
+    long newest() {
+        return tasks.values().stream()
+                .mapToLong(Task::newest)
+                .filter(last -> last != ResultSource.NONE)
+                .max()
+                .orElse(0);
+    }
+
+    /** Settles what every scan of a table reads. */
     void want(TaskTable table, List<Box> boxes) {
         long last = task(table).newest();
-        // With no start, a range is of whatever is retained, so long as its end is.
-        boxes.stream()
-                .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
-                .filter(needed -> needed < last)
-                .min()
-                .ifPresent(needed -> requireRetained(task(table), needed));
         slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
     }
 
-    private void requireRetained(Task task, long from) {
+    /** Refuses a range that is no longer retained. For an unclear one that may not be, it returns the refusal. */
+    Optional<SqlFailure> doubt(TaskTable table, List<Box> boxes) {
+        Task task = task(table);
+        // With no start, a range is of whatever is retained, so long as its end is.
+        long needed = boxes.stream()
+                .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
+                .min()
+                .orElse(Long.MAX_VALUE);
         try {
-            source.requireRetained(task, from);
+            if (needed < task.newest()) {
+                source.requireRetained(task, needed);
+            }
+            return Optional.empty();
         } catch (SqlFailure failure) {
-            throw from == Box.UNCLEAR.from() && failure.state() == SqlState.GONE
-                    ? SqlState.GONE.because(
-                            "add a start like window_end >= '...', with no cast or subquery, since " + failure.detail())
-                    : failure;
+            if (needed != Box.UNCLEAR.from() || failure.state() != SqlState.GONE) {
+                throw failure;
+            }
+            return Optional.of(SqlState.GONE.because(
+                    "add a start like window_end >= '...', with no cast or subquery, since " + failure.detail()));
         }
     }
 

@@ -48,9 +48,9 @@ final class Sandbox implements AutoCloseable {
                 SET temp_directory = '';
                 SET enable_external_access = false;
                 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
-                -- in_clause hides an IN's keys in a join, window_self_join scans twice,
+                -- in_clause hides an IN's keys in a join, window_self_join scans twice, common_subplan hides ranges,
                 -- and after column_lifetime some plans cannot be shown.
-                SET disabled_optimizers = 'in_clause,window_self_join,column_lifetime';
+                SET disabled_optimizers = 'in_clause,window_self_join,common_subplan,column_lifetime';
                 CREATE SCHEMA public;
                 SET search_path = 'main,public';
                 SET allowed_configs = ['TimeZone'];

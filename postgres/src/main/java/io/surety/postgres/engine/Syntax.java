@@ -108,11 +108,34 @@ final class Syntax {
         return Plans.within(tree).filter(node -> node.has("class")).toList().reversed();
     }
 
+    /** Inner ones first. A client's query is run as a subquery, and is not among them. */
+    List<JsonNode> subqueries() {
+        JsonNode clients = tree.at("/statements/0/node/from_table/subquery/node");
+        return Plans.within(clients)
+                .skip(1)
+                .filter(node -> node.has("modifiers"))
+                .toList()
+                .reversed();
+    }
+
+    /** Puts a query that selects from another in that one's place. */
+    void selectFrom(JsonNode query, String columns) throws SQLException {
+        JsonNode made = sandbox.syntax("select " + columns + " from (select 0)").at("/statements/0/node");
+        made.withObject("/from_table/subquery/node").removeAll().setAll((ObjectNode) query);
+        ((ObjectNode) query).removeAll().setAll((ObjectNode) made);
+    }
+
     List<JsonNode> tableFunctions() {
         return Plans.within(tree)
                 .filter(node -> is(node, "type", "TABLE_FUNCTION"))
                 .map(node -> node.path("function"))
                 .toList();
+    }
+
+    static String spell(JsonNode term, Sandbox sandbox) throws SQLException {
+        JsonNode query = sandbox.syntax("select 0");
+        query.withArray("/statements/0/node/select_list").set(0, term);
+        return sandbox.spell(query).substring("select ".length());
     }
 
     String spell() throws SQLException {

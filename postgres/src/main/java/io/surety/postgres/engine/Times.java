@@ -6,7 +6,10 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -17,8 +20,19 @@ import tools.jackson.databind.JsonNode;
  * stands for the times of whatever is retained. They decide only what must be retained, and never what is read.
  *
  * @param offset seconds to add to them
+ * @param computed whether more is made of them, which may go back by any amount
  */
-record Times(long offset) {
+record Times(long offset, boolean computed) {
+    static final Times TO_COMPUTE = new Times(0, true);
+
+    Times(long offset) {
+        this(offset, false);
+    }
+
+    static boolean haveNoStart(List<Box> times) {
+        return times.stream().allMatch(box -> box.from() == Box.ALL.from());
+    }
+
     /** A term as another plus some seconds. */
     record Shifted(JsonNode term, long seconds) {
         static Shifted of(JsonNode term) {
@@ -40,21 +54,50 @@ record Times(long offset) {
         Shifted shifted = Shifted.of(term);
         BigDecimal constant = PlanFilters.seconds(term);
         if (shifted.seconds != 0) {
-            return new Times(offset + shifted.seconds).of(shifted.term, input);
+            return new Times(offset + shifted.seconds, computed).of(shifted.term, input);
         } else if (constant != null) {
             return at(constant.longValue());
         } else if (is(term, "type", "BOUND_REF")) {
             return ofColumn(input, term.path("index").asInt(0));
-        } else if (is(term.at("/case_checks/0/then_expr"), "name", "error")) {
-            // The check that a subquery has one row.
+        } else if (Plans.checksOneRow(term)) {
             return of(term.path("else_expr"), input);
         }
         List<Box> parts = Plans.within(term)
                 .filter(part -> is(part, "type", "BOUND_REF"))
-                .flatMap(part -> of(part, input).stream())
-                .distinct()
+                .flatMap(part -> TO_COMPUTE.of(part, input).stream())
                 .toList();
-        return parts.equals(ALL) ? ALL : UNCLEAR;
+        if (parts.isEmpty() || !haveNoStart(parts)) {
+            return Plans.typeOf(term).matches(Picks.TYPES)
+                    ? moved(input.evidence().values(formula -> formula.of(term, input)))
+                    : UNCLEAR;
+        } else if (term.has("case_checks") && isInstant(term)) {
+            return Plans.outcomesOf(term)
+                    .flatMap(outcome -> of(outcome, input).stream())
+                    .toList();
+        }
+        // Of a time like now() - home * interval '1 s', only the constant is known.
+        List<JsonNode> instants = Plans.within(term).filter(Times::isInstant).toList();
+        return instants.stream().anyMatch(part -> is(part, "type", "BOUND_REF"))
+                ? ALL
+                : Box.either(
+                        ALL,
+                        instants.stream()
+                                .filter(part -> is(part, "type", "VALUE_CONSTANT"))
+                                .flatMap(part -> of(part, input).stream())
+                                .toList());
+    }
+
+    private static boolean isInstant(JsonNode term) {
+        return Plans.typeOf(term).equals(Plans.TIMESTAMPTZ);
+    }
+
+    private List<Box> noted(Picks.Kind kind, JsonNode term, Operator input) {
+        String type = Plans.typeOf(term);
+        return type.matches(Picks.TYPES) ? moved(input.evidence().picked(kind, type)) : UNCLEAR;
+    }
+
+    private List<Box> moved(List<Box> times) {
+        return times.stream().map(box -> box.later(offset)).toList();
     }
 
     private List<Box> at(long second) {
@@ -69,26 +112,21 @@ record Times(long offset) {
         }
         int passed = step.map().path(index).asInt(index);
         return switch (step.type()) {
-            case "GET" -> step.isScan() ? ALL : UNCLEAR;
+            case "GET" -> step.isScan() ? ALL : ofSeries(node);
             // The query is also planned with these written out.
             case "CTE_REF", "EMPTY_RESULT" -> ALL;
             case "PROJECTION" -> of(node.path("expressions").path(index), input);
             case "FILTER" ->
                 Box.both(
                         ofColumn(input, passed),
-                        new PlanFilters(input)
-                                .rangesOf(passed, node.path("expressions")).stream()
-                                        .map(box -> box.later(offset))
-                                        .toList());
+                        moved(new PlanFilters(input).rangesOf(passed, node.path("expressions"))));
             case "ORDER_BY", "DISTINCT" -> ofColumn(input, passed);
-            case "TOP_N", "LIMIT" ->
-                ofPicked(
-                        input,
-                        index,
-                        node.path("limit").asLong(0) == 1
-                                && node.path("offset").asLong(0) == 0
-                                && is(node.at("/orders/0"), "type", "DESCENDING")
-                                && node.at("/orders/0/expression/index").asInt(-1) == index);
+            case "TOP_N", "LIMIT" -> ofFirstRows(step, index);
+            case "EXPRESSION_GET" ->
+                node.path("expressions")
+                        .valueStream()
+                        .flatMap(row -> of(row.path(index), input).stream())
+                        .toList();
             case "AGGREGATE_AND_GROUP_BY" ->
                 index < step.count("groups")
                         ? of(node.path("groups").path(index), input)
@@ -104,6 +142,22 @@ record Times(long offset) {
             case "DELIM_GET" -> ofOuter(step, index);
             default -> UNCLEAR;
         };
+    }
+
+    private List<Box> ofSeries(JsonNode call) {
+        List<Box> ends = call.path("parameters")
+                .valueStream()
+                .limit(2)
+                .map(Plans::constant)
+                .filter(Times::isInstant)
+                .map(PlanFilters::seconds)
+                .filter(Objects::nonNull)
+                .flatMap(second -> at(second.longValue()).stream())
+                .sorted(Comparator.comparingLong(Box::from))
+                .toList();
+        return ends.size() == 2
+                ? List.of(Box.between(ends.getFirst().from(), ends.getLast().until()))
+                : UNCLEAR;
     }
 
     private List<Box> ofJoin(Operator join, int index) {
@@ -136,29 +190,65 @@ record Times(long offset) {
     private List<Box> ofAggregate(Operator step, int index) {
         JsonNode call = step.node().path("expressions").path(index);
         JsonNode argument = call.at("/children/0");
+        Operator input = step.child(0);
+        String name = call.has("name")
+                ? text(call, "name")
+                : text(call, "type").replace("WINDOW_", "").toLowerCase(Locale.ROOT);
         if (argument.isMissingNode()) {
             return ALL;
-        } else if (text(call, "name").matches("|min|first") || !argument.has("index")) {
-            return of(argument, step.child(0));
+        } else if (name.matches("min|first|lag|lead")) {
+            return of(argument, input);
         }
         boolean ofAll = step.count("groups")
                         + call.path("partitions").size()
                         + call.path("orders").size()
                         + call.path("filter").size()
                 == 0;
-        return ofPicked(step.child(0), argument.path("index").asInt(0), ofAll && is(call, "name", "max"));
+        PlanFilters filters = new PlanFilters(input);
+        if (ofAll
+                && name.equals("max")
+                && argument.has("index")
+                && isEveryTime(input, argument.path("index").asInt())) {
+            return newest(input);
+        } else if (name.matches(Picks.CALLS) && mayGoBack(argument, filters.followsTime(argument))) {
+            return noted(Picks.Kind.CALL, call, input);
+        }
+        return Box.both(of(argument, input), offset < 0 ? UNCLEAR : ALL);
     }
 
-    /** The time of some rows that only running the query picks. What comes before it may be gone. */
-    private List<Box> ofPicked(Operator input, int index, boolean latest) {
-        Operator source = input;
-        while (source.type().equals("PROJECTION")) {
-            source = source.child(0);
+    private List<Box> ofFirstRows(Operator step, int index) {
+        JsonNode node = step.node();
+        Operator input = step.child(0);
+        boolean latestFirst = is(node.at("/orders/0"), "type", "DESCENDING")
+                && node.at("/orders/0/expression/index").asInt(-1) == index;
+        JsonNode column = new PlanFilters(input).definitionOf(index);
+        if (latestFirst
+                && node.path("limit").asLong(0) == 1
+                && node.path("offset").asLong(0) == 0
+                && isEveryTime(input, index)) {
+            return newest(input);
         }
-        if (latest && source.isScan() && new PlanFilters(input).isTime(index)) {
-            OptionalLong newest = source.newest().apply(source.task());
-            return newest.isPresent() ? at(newest.getAsLong()) : ALL;
-        }
-        return Box.both(ofColumn(input, index), offset < 0 ? UNCLEAR : ALL);
+        return mayGoBack(column, new PlanFilters(input).followsTime(index))
+                ? noted(Picks.Kind.LIMIT, column, input)
+                : ofColumn(input, index);
+    }
+
+    /** Whether what is made of a time that the run picks may be before it, and so gone. */
+    private boolean mayGoBack(JsonNode picked, boolean followsTime) {
+        return offset < 0 || (followsTime && (computed || !is(picked, "type", "BOUND_REF")));
+    }
+
+    private static Operator sourceOf(Operator step) {
+        return step.type().equals("PROJECTION") ? sourceOf(step.child(0)) : step;
+    }
+
+    /** Whether a column has the window_end of all a task's rows. */
+    private static boolean isEveryTime(Operator input, int index) {
+        return sourceOf(input).isScan() && new PlanFilters(input).isTime(index);
+    }
+
+    private List<Box> newest(Operator input) {
+        OptionalLong newest = input.newest().apply(sourceOf(input).task());
+        return newest.isPresent() ? at(newest.getAsLong()) : ALL;
     }
 }

@@ -118,3 +118,10 @@ CREATE MACRO pg_elapsed(later, earlier) AS make_timestamp(epoch_us(later)) - mak
 CREATE MACRO pg_trunc(part, moment) AS CASE
   WHEN date_trunc(part, timestamp '2000-01-01 01:00:00') <= timestamp '2000-01-01' THEN date_trunc(part, moment)
   ELSE make_timestamptz(epoch_us(moment) - epoch_us(moment::timestamp) + epoch_us(date_trunc(part, moment::timestamp))) END;
+
+-- For Picks.java and Trials.java. The lambda keeps a subquery from running twice.
+CREATE MACRO pg_seconds(given) AS CASE
+  WHEN typeof(given) IN ('DOUBLE', 'BIGINT') THEN try_cast(given AS double)
+  WHEN regexp_matches(typeof(given), '^(TIMESTAMP[ A-Z]*|DATE)$') THEN epoch(try_cast(given AS timestamptz)) END;
+CREATE MACRO pg_noted(kind, given) AS
+  list_filter([given], lambda pg_value: pg_note(kind || typeof(pg_value), pg_seconds(pg_value)) IS NOT false)[1];

@@ -1,0 +1,27 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
+
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** What is known of a query's times beyond its plan. */
+interface Evidence {
+    /** Most queries need none. */
+    Evidence NONE = new Evidence() {};
+
+    default List<Box> picked(Picks.Kind kind, String type) {
+        return UNCLEAR;
+    }
+
+    /** The times that a term takes, if it rises with its columns. */
+    default List<Box> values(Function<Formula, JsonNode> term) {
+        return UNCLEAR;
+    }
+
+    /** The times at which a condition holds. */
+    default List<Box> passing(Function<Formula, JsonNode> condition) {
+        return UNCLEAR;
+    }
+}
