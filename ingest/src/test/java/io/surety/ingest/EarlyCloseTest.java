@@ -103,9 +103,6 @@ class EarlyCloseTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a home that lacks single readings is taken to have none",
-            withExceptions = AssertionError.class)
     void aBacklogThatLeavesOutOneSecondMaySendItLater() {
         long first = run(20, 700);
         long back = run(1, 800);
@@ -139,6 +136,7 @@ class EarlyCloseTest {
 
     @Test
     void noSecondIsHeldForReadingsThatItWouldRefuse() {
+        skipInTurn();
         long first = run(20, 800);
         long gap = run(2, 1);
         run(10, 800);
@@ -159,6 +157,15 @@ class EarlyCloseTest {
             stream.host.simulation().runFor(slide * 1000 + 300 - stream.clockMs());
         }
         return first;
+    }
+
+    /** Each home leaves out a reading, so that a hole in its backlog is nothing new. */
+    private void skipInTurn() {
+        for (int home = 0; home < HOMES; home += 40) {
+            drain(slide(), slide() + 1, home + 40, HOMES);
+            run(1, home);
+        }
+        run(10, HOMES);
     }
 
     private void drain(long first, long end, int fromHome, int toHome) {

@@ -38,13 +38,17 @@ final class MeteredHomes {
     private final Set<Long> withheld = new TreeSet<>();
 
     MeteredHomes(long seed, int partitions, int periodMs, Outage outage) {
+        this(seed, partitions, periodMs, outage, 300 * Math.max(1, periodMs / 1_000));
+    }
+
+    MeteredHomes(long seed, int partitions, int periodMs, Outage outage, int homes) {
         this.periodMs = periodMs;
         stream = new TestStream(seed, PLUGS, partitions);
         stream.wall = true;
         stream.limits.add(new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, outage)));
         stream.host.simulation().runFor(300);
         SplittableRandom random = new SplittableRandom(seed);
-        nextMs = IntStream.range(0, 300 * Math.max(1, periodMs / 1_000))
+        nextMs = IntStream.range(0, homes)
                 .mapToLong(home -> nowMs() + (home % 3 == 0 ? 0 : random.nextInt(periodMs)))
                 .toArray();
     }

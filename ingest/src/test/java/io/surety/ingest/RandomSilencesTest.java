@@ -7,7 +7,9 @@ import io.surety.protocol.Outage;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Silences begin and end at any millisecond, in fleets of several periods. A backlog must be saved from the first second
@@ -69,6 +71,40 @@ class RandomSilencesTest {
         homes.run((int) (atMs - homes.nowMs()) / 1_000 + 70);
 
         assertSavesFrom(atMs + 1_000, homes);
+    }
+
+    /** The homes come on over 20 s, either at first or after a power cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSilenceThatSpreadsAfterAGradualArrival(boolean afterACut) {
+        MeteredHomes homes = new MeteredHomes(1, 3, 1_000, new Outage(0.95, 40_000), 200);
+        long startMs = homes.nowMs() + (afterACut ? 30_000 : 0);
+        for (int group = 0; group < 20; group++) {
+            homes.powerCut(5 * group, 5 * group + 5, startMs, startMs + 8_000 + 1_000L * group);
+        }
+        homes.run(130);
+        long secondMs = homes.nowMs() + 35_000;
+        homes.silence(0, 4, homes.nowMs(), secondMs + 30_000, 0);
+        homes.silence(4, 8, secondMs, secondMs + 30_000, 0);
+
+        homes.run(90);
+
+        assertSavesFrom(secondMs + 1_000, homes);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSmallSilenceAfterCutsThatBrokeOthersRhythms(Outage.Keys keys) {
+        MeteredHomes homes = new MeteredHomes(1, 3, 1_000, new Outage(0.95, 25_000, keys), 200);
+        homes.run(70);
+        long atMs = homes.nowMs();
+        homes.powerCut(20, 55, atMs, atMs + 10_000);
+        homes.powerCut(20, 55, atMs + 25_000, atMs + 35_000);
+        homes.silence(70, 77, atMs + 60_000, atMs + 75_000, 0);
+
+        homes.run(100);
+
+        assertSavesFrom(atMs + 61_000, homes);
     }
 
     private static MeteredHomes fleet(int seed, long holdMs) {

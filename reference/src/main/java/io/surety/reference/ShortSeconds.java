@@ -158,7 +158,13 @@ public final class ShortSeconds {
                                     .count()
                             - mostOfOneHome(owing));
             double share = share(reported, proven) * ofFleet;
-            return share + 3 * Math.sqrt((1 - share) / (double) Math.max(1, reported + proven)) < asked.below;
+            long steadyHomes = owing.stream()
+                    .filter(habit -> habit.isProven() && !habit.skips())
+                    .map(Habit::home)
+                    .distinct()
+                    .count();
+            int deviations = steadyHomes < 5 ? 3 : 0;
+            return share + deviations * Math.sqrt((1 - share) / (double) Math.max(1, reported + proven)) < asked.below;
         }
         if (reported == 0) {
             return !owing.isEmpty();
@@ -178,7 +184,7 @@ public final class ShortSeconds {
                 .reduce(0L, Math::max);
     }
 
-    /** How far the fleet is under its largest size of the last 15 minutes, less one key for each second in which keys came or went. */
+    /** How far the fleet is under its largest size of the last 15 minutes, less one key for each second since in which keys came or went. */
     private long lost(Question asked, List<Habit> habits) {
         if (asked.writtenOff >= asked.since || habits.stream().noneMatch(habit -> habit.isInArrears(asked))) {
             return 0;
@@ -197,13 +203,12 @@ public final class ShortSeconds {
                 }
             }
         });
-        long grew = changes.tailMap(asked.since - 900).values().stream()
-                .filter(change -> change > 0)
-                .count();
         List<Long> stops = habits.stream()
                 .filter(habit -> habit.isInArrears(asked))
                 .map(habit -> habit.last + habit.longest)
                 .toList();
+        changes.replaceAll((_, change) -> change > 0 ? change + 1 : change);
+        stops.stream().distinct().forEach(stop -> changes.merge(stop, 1L, Long::sum));
         stops.forEach(stop -> changes.merge(stop, -1L, Long::sum));
         long first = Math.max(asked.writtenOff + 1, asked.since - 900);
         long larger = 0;
@@ -212,14 +217,7 @@ public final class ShortSeconds {
             larger -= change;
             most = Math.max(most, larger);
         }
-        return Math.max(
-                0,
-                most
-                        - grew
-                        - stops.stream()
-                                .filter(stop -> stop >= first)
-                                .distinct()
-                                .count());
+        return most;
     }
 
     private boolean lacksReadings(Question asked, List<Long> recent) {

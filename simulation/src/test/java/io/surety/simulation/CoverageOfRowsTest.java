@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ResultQuery;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;
+import io.surety.reference.Reading;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +50,56 @@ class CoverageOfRowsTest {
         assertThat(partialResults("plugs", ROWS)).isNotEmpty();
     }
 
+    @Test
+    void silentHomesThatAreKnownToHaveNoRowsCostNothing() {
+        fleet.start();
+        fleet.apply(3, """
+                  some:
+                    sql: SELECT home, SUM(load) AS total FROM $rows GROUP BY window_end, home HAVING home + 0 * COUNT(*) >= 10
+                    contract: {ceiling: 4s, fallback: {min_coverage: 0.75}}
+                """);
+        fleet.run(10);
+        fleet.silent = home -> home < 20;
+        endTheSilenceAfter(15);
+
+        assertThat(partialResults("some", 50)).isNotEmpty().allMatch(result -> coverageOf(result) == 0.8);
+    }
+
+    @Test
+    void homesThatAreNewInAHoldCountByTheirKeys() {
+        fleet.start();
+        fleet.silent = home -> home < 6;
+        fleet.run(10);
+        long joined = fleet.nextSlide();
+        runWith(100, 110, 10);
+        endTheSilenceAfter(0, 100, 110);
+
+        assertThat(partialResults("plugs", ROWS))
+                .filteredOn(result -> result.get("window_end").asLong() >= joined)
+                .isNotEmpty()
+                .allMatch(result -> Math.abs(coverageOf(result) - 108.0 / 130) < 1e-9);
+    }
+
+    /** They leave in groups too small to be held for, and their rows are still in the window or gone from it. */
+    @ParameterizedTest
+    @CsvSource({"5, 3", "200, 1"})
+    void homesThatOthersHaveReplacedCostNothing(int rowSeconds, int partitions) {
+        fleet.firstPartitions = partitions;
+        fleet.rowSeconds = rowSeconds;
+        fleet.start();
+        for (int first = 100; first < 112; first += 4) {
+            runWith(first, first + 4, first == 108 ? 35 : 20);
+        }
+        fleet.silent = home -> home < 12;
+        endTheSilenceAfter(15, 108, 112);
+
+        int rows = ROWS + (rowSeconds == 5 ? 4 : 12);
+        assertThat(partialResults("plugs", rows))
+                .isNotEmpty()
+                .allMatch(result -> coverageOf(result) == (rows - 24.0) / rows);
+        assertThat(fleet.refused).isEmpty();
+    }
+
     /** The reader keeps one plug of some homes, so that its rows lie unevenly over its partitions. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -78,11 +130,25 @@ class CoverageOfRowsTest {
         assertThat(partialResults("reader", known)).isNotEmpty().allMatch(result -> coverageOf(result) > 0.3);
     }
 
+    /** The homes in [first, end) report too, with one plug each. */
+    private void runWith(int first, int end, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            fleet.send(LongStream.range(first, end)
+                    .mapToObj(home -> Reading.of(home, 0, (fleet.nextSlide() - 1) * 1000, 5))
+                    .toList());
+            fleet.run(1);
+        }
+    }
+
     private void endTheSilenceAfter(int seconds) {
-        fleet.run(seconds);
+        endTheSilenceAfter(seconds, 0, 0);
+    }
+
+    private void endTheSilenceAfter(int seconds, int first, int end) {
+        runWith(first, end, seconds);
         fleet.silent = _ -> false;
         fleet.drain(_ -> true);
-        fleet.run(15);
+        runWith(first, end, 15);
     }
 
     /** Checks that none claims more than it has. */

@@ -1,7 +1,11 @@
 package io.surety.ingest.hold;
 
 import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -35,9 +39,9 @@ public final class Debts {
     private final BitSet lapsed = new BitSet();
     /** The same of those that do skip. */
     private final BitSet skipped = new BitSet();
-    /** Those that have been silent since a second that has closed. */
+    /** Those that have been silent since a second that has closed, and are neither written off nor replaced. */
     private final BitSet stopped = new BitSet();
-    /** Those of them that are not written off. They owe it unless other keys have made up for them all. */
+    /** Those of them whose rhythms are proven. They owe it if the fleet is down by more than chance explains. */
     private final BitSet inArrears = new BitSet();
 
     private final List<Gap> pastFence = new ArrayList<>();
@@ -47,6 +51,7 @@ public final class Debts {
     private final long lost;
     private boolean firm;
     private int proven;
+    private final LongSet steadyHomes = new LongOpenHashSet();
 
     /** The rhythms are as of some earlier slide. */
     public Debts(BlockStore store, Sightings sightings, Rhythms rhythms, Second second) {
@@ -56,6 +61,8 @@ public final class Debts {
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
         Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
+        Long2IntOpenHashMap stoppedBySlide = new Long2IntOpenHashMap();
+        Int2LongMap stoppedIn = new Int2LongOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
             Rhythm rhythm = rhythms.of(id);
             if (!isDue(rhythms.lastSlide(id), rhythm)) {
@@ -70,7 +77,8 @@ public final class Debts {
             } else if (from + rhythm.tolerated() <= second.fence
                     && !mayHaveBeenRefused(from, second.slide)
                     && sightings.next(id, second.slide, dueAgain) > dueAgain) {
-                stopped.set(id);
+                stoppedIn.put(id, missed);
+                stoppedBySlide.addTo(missed, 1);
                 if (rhythm.isProven() && missed > rhythms.writtenOffThrough()) {
                     inArrears.set(id);
                     arrearsBySlide.addTo(missed, 1);
@@ -78,6 +86,9 @@ public final class Debts {
             }
         }
         lost = rhythms.turnover().lost(arrearsBySlide, second.since);
+        long replacedThrough = rhythms.turnover().replacedThrough(stoppedBySlide, second.since);
+        stoppedIn.forEach((id, missed) -> stopped.set(id, missed > replacedThrough));
+        inArrears.and(stopped);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
@@ -135,6 +146,7 @@ public final class Debts {
                 owingByHome.values().intStream().max().orElse(0),
                 firm,
                 proven,
+                steadyHomes.size(),
                 lost);
     }
 
@@ -170,6 +182,9 @@ public final class Debts {
             owingByHome.addTo(gap.home, 1);
             firm |= !gap.rhythm.skips();
             proven += gap.rhythm.isProven() && gap.rhythm.isTight() ? 1 : 0;
+            if (gap.rhythm.isProven() && !gap.rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
+                steadyHomes.add(gap.home);
+            }
         } else if (next == Long.MAX_VALUE) {
             undecided.set(gap.id);
         } else if (next - gap.from >= 2L * gap.rhythm.shortest()) {

@@ -186,6 +186,11 @@ public final class EarlyCloses implements EarlyBlocks {
     }
 
     @Override
+    public boolean mayBeUnseenSince(long home, long slide) {
+        return holds.stream().anyMatch(hold -> hold.mayHideSince(home, slide));
+    }
+
+    @Override
     public KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted) {
         return KeyCensus.of(store, windowStart, withheld, counted);
     }

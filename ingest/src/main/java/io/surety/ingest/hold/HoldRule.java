@@ -17,6 +17,9 @@ public final class HoldRule {
     /** Until keys repeat, so many first seconds may be one burst of a fleet that reports seldom. */
     private static final int SECONDS_OF_A_BURST = 15;
 
+    /** So many homes that never skip do not all stop in one second by chance. */
+    static final int HOMES_PAST_CHANCE = 5;
+
     private HoldRule() {}
 
     /** In a long hold even a small fleet's count is to be trusted, since what it lacks is plainly a backlog. */
@@ -80,7 +83,8 @@ public final class HoldRule {
         if (!fleet.keepsRhythm() && !roll.before().isUnusuallyLow(roll.readings())) {
             long owing = Math.max(0, keys.proven() - keys.mostOfOneHome());
             double share = shareReported(roll, owing);
-            return share + 3 * Math.sqrt((1 - share) / (double) Math.max(1, keys.reported() + owing)) < below;
+            double chance = 3 * Math.sqrt((1 - share) / (double) Math.max(1, keys.reported() + owing));
+            return share + (keys.steadyHomes() < HOMES_PAST_CHANCE ? chance : 0) < below;
         }
         if (keys.reported() == 0) {
             return keys.owing() > 0;

@@ -49,12 +49,14 @@ public record Roll(
      * @param mostOfOneHome the most that owe it and share their first column
      * @param firm whether some key owes it that never skips
      * @param proven those that owe it whose rhythms are tight, and cannot be luck
+     * @param steadyHomes the homes of those of them that never skip, as far as that matters
      * @param lost how many keys the whole fleet is down by, of those that stopped in seconds which have closed
      */
-    public record Keys(long reported, long owing, long mostOfOneHome, boolean firm, long proven, long lost) {
+    public record Keys(
+            long reported, long owing, long mostOfOneHome, boolean firm, long proven, long steadyHomes, long lost) {
         /** Of a second that takes no more readings, and so is owed none. */
         public static Keys settled(long reported) {
-            return new Keys(reported, 0, 0, false, 0, 0);
+            return new Keys(reported, 0, 0, false, 0, 0, 0);
         }
 
         private Keys plus(Keys other) {
@@ -64,6 +66,7 @@ public record Roll(
                     Math.max(mostOfOneHome, other.mostOfOneHome),
                     firm || other.firm,
                     proven + other.proven,
+                    steadyHomes + other.steadyHomes,
                     lost + other.lost);
         }
     }
@@ -104,6 +107,7 @@ public record Roll(
                 .putVarint(keys.mostOfOneHome)
                 .putBoolean(keys.firm)
                 .putVarint(keys.proven)
+                .putVarint(keys.steadyHomes)
                 .putVarint(keys.lost);
         before.write(out.putVarint(readings));
         out.putBoolean(hasRoom).putLong(nextFilled).putLong(backlogAtMs);
@@ -118,6 +122,7 @@ public record Roll(
                         in.getVarint(),
                         in.getVarint(),
                         in.getBoolean(),
+                        in.getVarint(),
                         in.getVarint(),
                         in.getVarint()),
                 in.getVarint(),

@@ -186,6 +186,11 @@ public final class SilentHold {
         return false;
     }
 
+    boolean mayHideSince(long home, long slide) {
+        return through >= slide
+                && spellsOf(home).stream().anyMatch(spell -> spell.first <= slide || spell.gainedAtMs == UNDECIDED);
+    }
+
     long heapBytes() {
         return HeapSize.ofHashTable(known.size(), Long.BYTES) + (long) SPELL_BYTES * spellCount;
     }

@@ -47,8 +47,12 @@ public final class SilentHomes {
         return readingsPerKey > 1;
     }
 
-    public LongSet owing(Debts debts) {
-        return homesOf(debts.owing());
+    /** The homes whose backlog lacks a second that is open for them. A gap of any length counts, unless the key skips. */
+    public LongSet owing(Debts debts, SilentHold hold) {
+        LongSet lacking = homesOf(debts.lapsed());
+        lacking.removeIf((long home) -> !hold.awaits(home, debts.second().slide()));
+        lacking.addAll(homesOf(debts.owing()));
+        return lacking;
     }
 
     /**

@@ -4,6 +4,8 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMaps;
 
 /** When keys have lately come on. That tells a fleet that churns from one that is falling silent step by step. */
 final class Turnover {
@@ -50,24 +52,40 @@ final class Turnover {
     }
 
     /**
-     * How many keys the fleet is down by at a slide. Each that comes on makes up for one that stopped before it, and one more is
-     * left to chance for each second in which some came on or stopped.
+     * How many keys the fleet is down by at a slide, against any earlier time. One is left to chance for each second since
+     * then in which some came on or stopped.
      *
      * @param stopped by slide, the keys that stopped in it and are still away
      */
     long lost(Long2IntMap stopped, long slide) {
+        long lost = 0;
+        for (Long2IntMap.Entry net : netChanges(stopped, slide).long2IntEntrySet()) {
+            long each = net.getLongKey();
+            int chance = (stopped.containsKey(each) ? 1 : 0) + (changes.get(each) > 0 ? 1 : 0);
+            lost = Math.max(0, lost - net.getIntValue() - chance);
+        }
+        return lost;
+    }
+
+    /** The keys that stopped in the slides up to this one are written off, or others have made up for them all. */
+    long replacedThrough(Long2IntMap stopped, long slide) {
+        long through = writtenOffThrough;
+        long down = 0;
+        for (Long2IntMap.Entry net : netChanges(stopped, slide).long2IntEntrySet()) {
+            down = Math.max(0, down - net.getIntValue());
+            through = down == 0 ? net.getLongKey() : through;
+        }
+        // The newest may be the first of an outage, whatever has come on beside them.
+        return Math.max(writtenOffThrough, Math.min(through, slide - RecentCounts.UNPROVEN_SECONDS));
+    }
+
+    private Long2IntSortedMap netChanges(Long2IntMap stopped, long slide) {
         if (stopped.isEmpty()) {
-            return 0;
+            return Long2IntSortedMaps.EMPTY_MAP;
         }
         Long2IntAVLTreeMap all = new Long2IntAVLTreeMap(changes.tailMap(slide - SECONDS));
-        long chance = stopped.size()
-                + all.values().intStream().filter(change -> change > 0).count();
         stopped.forEach((each, keys) -> all.addTo(each, -keys));
-        int lost = 0;
-        for (int change : all.tailMap(writtenOffThrough + 1).values()) {
-            lost = Math.max(0, lost - change);
-        }
-        return Math.max(0, lost - chance);
+        return all.tailMap(writtenOffThrough + 1);
     }
 
     long heapBytes() {

@@ -88,7 +88,7 @@ final class EarlyCloser {
                         _ -> quietSinceMs = Long.MIN_VALUE);
                 drained.clear();
             } else {
-                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck)));
+                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck), hold));
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }

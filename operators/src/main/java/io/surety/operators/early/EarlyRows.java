@@ -97,7 +97,7 @@ public final class EarlyRows {
                             .countKeys(
                                     windowEnd - keyed.longestWindowSeconds(),
                                     silentAt(windowEnd, draft.silence),
-                                    rows::hasCountOf),
+                                    home -> isCounted(home, rows)),
                     site.blocks().readingsIn(windowEnd - plan.slideSeconds(), windowEnd),
                     draft.silence != null,
                     closedThrough >= windowEnd,
@@ -148,6 +148,11 @@ public final class EarlyRows {
             next.rows = silence == null ? all : withoutSilent(all, silence, next.result.windowEnd());
         }
         return next.rows;
+    }
+
+    /** A withheld home with no count had no rows, if some result has looked at it. */
+    private boolean isCounted(long home, ShownRows rows) {
+        return rows.hasCountOf(home) || !site.blocks().mayBeUnseenSince(home, plan.resultAfter(first));
     }
 
     private LongPredicate silentAt(long windowEnd, EarlyBlocks.@Nullable Silence silence) {

@@ -28,7 +28,10 @@ public interface EarlyBlocks {
     @Nullable
     Silence newestSilence();
 
-    /** Takes the homes that are withheld, and those of them that have last known rows. */
+    /** Whether a home may have been withheld from every result since the one of a slide, as it was silent by then or came on in a hold. */
+    boolean mayBeUnseenSince(long home, long slide);
+
+    /** Takes the homes that are withheld, and those of them whose last rows are known, if only to be none. */
     KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted);
 
     /** Those saved so far in the slides (after, through], open or not. */

@@ -11,7 +11,7 @@ public record KeyCensus(long all, long uncounted) {
     /** A key that has sent nothing for this long before a hold, nor in the window, has left the fleet. */
     private static final long LEFT_AFTER_SECONDS = 300;
 
-    /** Takes the homes that are withheld, and those of them that have last known rows. */
+    /** Takes the homes that are withheld, and those of them whose last rows are known, if only to be none. */
     public static KeyCensus of(BlockStore store, long windowStart, LongPredicate withheld, LongPredicate counted) {
         HashKeyTable keys = store.keys();
         Homes homes = new Homes(store.schema());
