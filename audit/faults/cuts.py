@@ -15,10 +15,14 @@ def between(these: list[Node], those: list[Node]) -> Links:
     return dict.fromkeys(these, those) | dict.fromkeys(those, these)
 
 
-@contextlib.contextmanager
-def dropping(links: Links, percent: int = 100) -> Iterator[None]:
+def drop(links: Links, percent: int = 100) -> None:
     for node, unheard in links.items():
         node.host.drop_from((other.host.address for other in unheard), percent)
+
+
+@contextlib.contextmanager
+def dropping(links: Links, percent: int = 100) -> Iterator[None]:
+    drop(links, percent)
     yield
     for node in links:
         node.host.heal()

@@ -2,6 +2,7 @@
 
 import argparse
 import random
+import subprocess
 import sys
 import time
 from contextlib import closing
@@ -13,28 +14,36 @@ from audit.graphs.receiver import Receiver
 from audit.graphs.restore import check_restored
 from audit.graphs.run import Run
 from audit.load.bulk import SURETY
+from audit.rig import network, sandbox
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m audit.graphs", description="Checks random graphs under faults.")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--tasks", type=int, default=8, help="at the start; each round adds two")
-    parser.add_argument("--rounds", type=int, default=4)
+    parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--launcher", default=SURETY)
     parser.add_argument("--out", type=Path, default=Path("target/audit") / time.strftime("%Y%m%d-%H%M%S"))
+    parser.add_argument("--sandboxed", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if not options.sandboxed:
+        if reason := sandbox.why_unavailable():
+            sys.exit(f"The audit cannot run: {reason}")
+        sandbox.shell(options.launcher, "--version")  # A sandbox has no network to build with.
+        return subprocess.call([*sandbox.UNSHARE, *sys.orig_argv, "--sandboxed"])
+    sandbox.enter()
+    network.create_bridge()
     out = options.out.resolve() / f"graphs-{options.seed}"
     say(f"seed {options.seed}, with logs in {out}")
-    with closing(Cluster(options.launcher, options.nodes, options.port, out)) as cluster:
+    with closing(Cluster(options.launcher, range(1, options.nodes + 1), out, "init")) as cluster:
         judge = Judge(cluster)
-        with closing(Run(cluster, judge, Receiver(options.port + 9), options.seed)) as run:
+        with closing(Run(cluster, judge, Receiver(), options.seed)) as run:
             run.play(options.tasks, options.rounds)
     failed = judge.failed
     if backup := run.any_backup():
-        restoring = f"--restore={backup.directory}"
-        with closing(Cluster(options.launcher, 3, options.port, out / "restored", restoring)) as cluster:
+        restoring = ["restore", str(backup.directory)]
+        with closing(Cluster(options.launcher, range(101, 104), out / "restored", *restoring)) as cluster:
             failed += check_restored(cluster, run, backup)
     print(f"{failed} failed")
     return bool(failed)

@@ -1,41 +1,40 @@
-"""The nodes of `surety cluster up`, to be killed and started again."""
+"""A cluster in the sandbox, whose nodes fail and are brought back."""
 
-import contextlib
 import json
-import os
 import random
-import shutil
 import subprocess
 from pathlib import Path
 from signal import Signals
 from typing import Any
 
+from audit.faults.cuts import between, drop
+from audit.faults.processes import crash
 from audit.load.calls import SEND_AGAIN, call
 from audit.record import Call
-from audit.waiting import SCRIPT_PATIENCE_S, wait_until
+from audit.rig.node import Node
+from audit.rig.sandbox import shell
+from audit.waiting import wait_until
 
 
 class Cluster:
-    def __init__(self, launcher: str, size: int, port: int, out: Path, *options: str) -> None:
+    def __init__(self, launcher: str, numbers: range, out: Path, *forming: str) -> None:
+        """`forming` is the command that makes a cluster of the empty nodes."""
         out.mkdir(parents=True)
         self.out = out
         self._launcher = launcher
-        self._paused: set[int] = set()
-        self._data = out / "cluster"
-        self._children: list[subprocess.Popen[bytes]] = []
-        place = [f"--nodes={size}", f"--port={port}", f"--dir={self._data}"]
-        self._spawn("up", [launcher, "cluster", "up", *place, *options])
-        listing = self._data / "cluster.json"
-        wait_until(lambda: listing.exists() or self._children[0].poll() is not None, SCRIPT_PATIENCE_S)
-        if not listing.exists():
-            self._children[0].terminate()
-            raise RuntimeError(f"the cluster did not start: see {out}")
-        self._nodes: list[dict[str, Any]] = json.loads(listing.read_text())["nodes"]
-        self._pids: dict[int, int] = {slot: node["pid"] for slot, node in enumerate(self._nodes)}
-        self.urls: list[str] = [node["url"] for node in self._nodes]
+        self._receivers = out / "receivers.yaml"
+        self._nodes = [Node(number, out, "-Xmx1g", launcher) for number in numbers]
+        self._dead = set(range(len(numbers)))
+        self._silent: set[int] = set()
+        self.urls = [node.url for node in self._nodes]
+        for node in self._nodes:
+            node.options.append(f"--receivers={self._receivers}")
+        self._start_dead()
+        wait_until(lambda: all(call(url, "/v1/status", 5).status for url in self.urls))
+        shell(launcher, *forming, *self.urls)
 
     def running(self) -> list[str]:
-        return [self.urls[slot] for slot in sorted(set(self._pids) - self._paused)]
+        return [url for slot, url in enumerate(self.urls) if slot not in self._dead | self._silent]
 
     def ask(self, path: str, body: object = None, method: str = "") -> Call:
         """Asks until the outcome is known."""
@@ -55,43 +54,42 @@ class Cluster:
         return json.loads(reply.body) if reply.status else {}
 
     def command(self, name: str, *arguments: str) -> subprocess.Popen[bytes]:
-        return self._spawn(name, [self._launcher, name, f"--url={','.join(self.urls)}", *arguments])
+        with (self.out / f"{name}.log").open("a") as log:
+            command = [self._launcher, name, f"--url={','.join(self.urls)}", *arguments]
+            return subprocess.Popen(command, stdout=log, stderr=log)
 
     def allow_receiver(self, name: str, url: str) -> None:
-        receivers = self._data / "receivers.yaml"
-        receivers.touch(0o600)
-        receivers.write_text(json.dumps({name: {"url": url}}))
+        self._receivers.touch(0o600)
+        self._receivers.write_text(json.dumps({name: {"url": url, "plain_http": True}}))
 
     def pause(self, slot: int) -> None:
-        self._paused.add(slot)
-        os.kill(self._pids[slot], Signals.SIGSTOP)
+        self._silent.add(slot)
+        self._nodes[slot].signal(Signals.SIGSTOP)
 
-    def kill(self, slot: int) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(self._pids.pop(slot), Signals.SIGKILL)
-        wait_until(lambda: not call(self.urls[slot], "/health", 1).status)
+    def cut(self, slots: list[int]) -> None:
+        self._silent.update(slots)
+        victims = [self._nodes[slot] for slot in slots]
+        drop(between(victims, [node for node in self._nodes if node not in victims]))
+
+    def kill(self, slots: list[int], lose_power: bool = False) -> None:
+        self._dead.update(slots)
+        crash([self._nodes[slot] for slot in slots], lose_power)
 
     def empty(self, slot: int) -> None:
-        shutil.rmtree(self._nodes[slot]["dir"])
+        self._nodes[slot].disk.empty()
 
     def heal(self) -> bool:
-        """Starts or wakes each node that is out, and returns whether all then catch up."""
-        for slot, node in enumerate(self._nodes):
-            if slot in self._pids:
-                os.kill(self._pids[slot], Signals.SIGCONT)
-            else:
-                self._pids[slot] = self._spawn(node["id"], node["command"]).pid
-        self._paused.clear()
+        """Brings back each node that is out, and returns whether all then catch up."""
+        self._start_dead()
+        for node in self._nodes:
+            node.host.heal()
+            node.signal(Signals.SIGCONT)
+        self._silent.clear()
         return wait_until(lambda: all(call(url, "/v1/status", 5).status == 200 for url in self.urls))
 
     def close(self) -> None:
-        for slot in list(self._pids):
-            self.kill(slot)
-        for child in self._children:
-            child.terminate()
-            child.wait()
+        crash(self._nodes)
 
-    def _spawn(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        with (self.out / f"{name}.log").open("a") as log:
-            self._children.append(subprocess.Popen(command, stdout=log, stderr=log))
-        return self._children[-1]
+    def _start_dead(self) -> None:
+        while self._dead:
+            self._nodes[self._dead.pop()].start(self._nodes)

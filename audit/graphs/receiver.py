@@ -1,4 +1,4 @@
-"""Takes webhooks' deliveries on loopback as the manual tells a receiver to, and fails now and then."""
+"""Takes webhooks' deliveries as the manual tells a receiver to, and fails now and then."""
 
 import json
 import random
@@ -10,10 +10,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from audit.graphs.check import Result
 from audit.graphs.follower import View
 from audit.graphs.relations import Relation
+from audit.rig.network import AUDITOR
 
 
 class Receiver:
-    def __init__(self, port: int) -> None:
+    def __init__(self) -> None:
         self._deliveries: dict[str, list[Result]] = defaultdict(list)
         deliveries = self._deliveries
 
@@ -28,9 +29,9 @@ class Receiver:
                 self.send_header("Connection", "close")
                 self.end_headers()
 
-        self._server = ThreadingHTTPServer(("127.0.0.1", port), Handler)
+        self._server = ThreadingHTTPServer((AUDITOR, 0), Handler)
         self._server.socket.listen(128)
-        self.url = f"http://127.0.0.1:{port}/"
+        self.url = f"http://{AUDITOR}:{self._server.server_port}/"
         threading.Thread(target=self._server.serve_forever, daemon=True).start()
 
     def close(self) -> None:

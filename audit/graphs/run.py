@@ -60,7 +60,8 @@ class Run:
     def play(self, tasks: int, rounds: int) -> None:
         for _ in range(tasks):
             self._add_task()
-        faults = self._random.sample([self._kill, self._empty, self._pause, self._kill_all], 4)
+        faults = [self._kill, self._empty, self._pause, self._cut, self._kill_all]
+        self._random.shuffle(faults)
         holds = self._random.sample([True, True, False], 3)
         for number in range(rounds):
             if not self._judge.catch_up(self.graph.tasks):
@@ -133,9 +134,15 @@ class Run:
         time.sleep(9)
 
     def _kill(self, slots: list[int]) -> None:
-        for slot in slots:
-            say(f"kill {slot + 1}")
-            self._cluster.kill(slot)
+        lose_power = self._random.random() < 0.5
+        say(f"{'power off' if lose_power else 'kill'} {[slot + 1 for slot in slots]}")
+        self._cluster.kill(slots, lose_power)
+        self._change()
+        self._carry_on()
+
+    def _cut(self, slots: list[int]) -> None:
+        say(f"cut off {[slot + 1 for slot in slots]}")
+        self._cluster.cut(slots)
         self._change()
         self._carry_on()
 
@@ -147,20 +154,17 @@ class Run:
 
     def _empty(self, slots: list[int]) -> None:
         self._change()
+        self._cluster.kill(slots)
         for slot in slots:
             say(f"empty {slot + 1}")
-            self._cluster.pause(slot)
-        for slot in slots:
-            self._cluster.kill(slot)
             self._cluster.empty(slot)
         self._carry_on()
 
     def _kill_all(self, _: list[int]) -> None:
         self._change()
-        say("kill all")
+        say("power off all")
         self._excused.append(self._backups[-1])
-        for slot in range(len(self._cluster.urls)):
-            self._cluster.kill(slot)
+        self._cluster.kill(list(range(len(self._cluster.urls))), lose_power=True)
 
     def _carry_on(self) -> None:
         """Often the nodes stay away until the others have taken the backlog and caught up without them."""

@@ -6,13 +6,14 @@ from audit.rig.sandbox import PRIVATE, shell
 
 BRIDGE = "switch"
 SUBNET = "10.213.0"
+AUDITOR = f"{SUBNET}.254"
 
 
 def create_bridge() -> None:
     shell("ip", "link", "set", "lo", "up")
     # Left to itself, a bridge changes its hardware address as ports come and go.
     shell("ip", "link", "add", "name", BRIDGE, "address", "02:00:00:00:00:01", "type", "bridge")
-    shell("ip", "address", "add", f"{SUBNET}.254/24", "dev", BRIDGE)
+    shell("ip", "address", "add", f"{AUDITOR}/24", "dev", BRIDGE)
     shell("ip", "link", "set", BRIDGE, "up")
 
 

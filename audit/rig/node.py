@@ -24,6 +24,7 @@ class Node:
         self.log = out / f"{self.id}.log"
         self.launcher = launcher
         self.zone = zone
+        self.options = ["--insecure"]
         self.java_options = java_options
         self.started = 0.0
         self._clock = PRIVATE / f"{self.id}.clock"
@@ -32,7 +33,7 @@ class Node:
     def start(self, cluster: list["Node"], movable_clock: bool = False) -> None:
         seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
         command = [self.launcher, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
-        command += ["--insecure", *([f"--zone={self.zone}"] if self.zone else [])]
+        command += [*self.options, *([f"--zone={self.zone}"] if self.zone else [])]
         options = f"{self.java_options} {os.environ.get('SURETY_JAVA_OPTS', '')}"
         environment = {**os.environ, "SURETY_JAVA_OPTS": options}
         if movable_clock:
