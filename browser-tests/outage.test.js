@@ -7,6 +7,8 @@ import { chromium } from "playwright-core";
 import { startCluster } from "./cluster.js";
 
 const HOMES = 200;
+const TOTALS =
+  "SELECT home, SUM(load) AS total FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' MINUTE) GROUP BY window_end, home";
 const MANIFEST = {
   streams: {
     readings: {
@@ -18,10 +20,8 @@ const MANIFEST = {
     },
   },
   tasks: {
-    homes: {
-      sql: "SELECT home, SUM(load) AS total FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' MINUTE) GROUP BY window_end, home",
-      contract: { ceiling: "4s", fallback: { min_coverage: 0.5 } },
-    },
+    homes: { sql: TOTALS, contract: { ceiling: "4s", fallback: { min_coverage: 0.5 } } },
+    whole: { sql: TOTALS, contract: { ceiling: "4s" } },
   },
 };
 
@@ -57,4 +57,9 @@ test("a banner counts the silent homes, while the others' rows go on", async (co
   const { held } = (await (await fetch(`${cluster.url}/v1/status`)).json()).streams[0];
   assert.deepEqual([held.silent, held.key_column, held.until], [60, "home", silentFrom + 1 + 900]);
   assert.ok((await banner.textContent()).endsWith(`${new Date(held.until * 1000).toISOString().slice(11, 19)}.`));
+
+  await page.goto(`${cluster.url}/#task=homes&key=${HOMES - 1}`);
+  await page.locator("#top", { hasText: "which may be withheld" }).waitFor();
+  await page.goto(`${cluster.url}/#task=whole`);
+  await page.locator("#top", { hasText: /These rows are \d+ s behind/ }).waitFor();
 });

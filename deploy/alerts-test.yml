@@ -14,6 +14,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="SuretyTaskDelayed", task="stalled"}', value: 1}
 
+  - name: a task that is stopped is an alert
+    interval: 1m
+    input_series:
+      - {series: 'surety_task_state{job="surety", instance="a", task="greedy", state="failing"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, task) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="SuretyTaskStopped", task="greedy"}', value: 1}
+
   - name: a cluster that is wholly down has no controller
     interval: 1m
     input_series:

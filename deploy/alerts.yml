@@ -59,6 +59,15 @@ groups:
           summary: "The query of task {{ $labels.task }} has failed on its data"
           description: "`surety record` gives the cause. Subscribers get an error in place of each such result."
 
+      # A stopped task gives no results, so none counts as delayed or failed.
+      - alert: SuretyTaskStopped
+        expr: max by (job, task) (surety_task_state{state="failing"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Task {{ $labels.task }} gives no results"
+          description: "`surety status` gives the cause."
+
       # Scattered misses never last long enough for the alerts above, but they add up.
       - alert: SuretyContractOftenMissed
         expr: >-

@@ -8,7 +8,7 @@
 
 **Fix.** `Inputs` inflates a file to its end before reading rows from it.
 
-**Not chosen.** Spooling a gzipped pipe: it may never end. Such a pipe keeps the fault, unless `--replay` is given.
+**Not chosen.** Spooling a gzipped pipe: it may never end. Such a pipe keeps the fault, unless `--replay` is given. Up to the checksum, a damaged pipe and a sound live one can be the same bytes, and the live one needs its rows sent within the lateness. `LoadTest.norOfAPipe` is marked.
 
 **Cost.** One more inflation of each gzipped file. Not measured.
 

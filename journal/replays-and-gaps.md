@@ -13,3 +13,5 @@
 **Cost.** That window stays open.
 
 **Test.** `LoadTest.aLongWindowDoesNotSealTheRowsBeyondAGap` and `aTablesClockStartsAtItsOldestRow`.
+
+**Still open.** A replay seals the second of an `invalid` row in the middle of its file, so the corrected row is too late. The rows after it cannot be loaded without moving the clock past it. Loading nothing would cure that, but breaks the manual's "the rest are loaded", on which loads of real, dirty traces rely. `LoadTest.aReplaysInvalidRowCanBeCorrected` is marked.

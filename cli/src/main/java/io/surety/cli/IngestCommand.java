@@ -103,7 +103,8 @@ final class IngestCommand implements Callable<Integer> {
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report;
                     TableStamp stamp = writer.schema().ofTable() && !replay
-                            ? TableStamp.of(streamIn(Documents.status(api)), writer.schema(), sources)
+                            ? TableStamp.of(
+                                    TableStamp.loadMs(sources), streamIn(Documents.status(api)), writer.schema())
                             : null;
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))

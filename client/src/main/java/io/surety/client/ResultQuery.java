@@ -27,7 +27,7 @@ record ResultQuery(
         return windowEnd > Long.MAX_VALUE - step ? Long.MAX_VALUE : windowEnd + step;
     }
 
-    /** With no `until`, a node names the end of time if the steps never meet the task's slides. */
+    /** With no `until`, a node names the end of time if the next step is past what any clock can show. */
     boolean endsBefore(long windowEnd) {
         return windowEnd > until || windowEnd == Long.MAX_VALUE;
     }

@@ -37,7 +37,8 @@ function achievedQuality(task) {
   if (recent.max_rank_error > 0) lines.push(`rank error ≤ ${bound(recent.max_rank_error)}`);
   if (recent.min_coverage < 1) lines.push(`coverage ≥ ${Math.floor(recent.min_coverage * 100) / 100}`);
   if (recent.degraded > 0) lines.push(`${recent.degraded} of ${recent.results} degraded`);
-  return toned(recent.degraded > 0 ? "warn" : fine(task), lines.join("\n") || "exact");
+  if (recent.with_gap > 0) lines.push(`${recent.with_gap} of ${recent.results} lack what a restore gave up`);
+  return toned(recent.degraded > 0 || recent.with_gap > 0 ? "warn" : fine(task), lines.join("\n") || "exact");
 }
 
 function achievedDelay(task) {

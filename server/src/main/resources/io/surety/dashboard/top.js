@@ -1,7 +1,7 @@
 // The chosen task's first rows, or those of one key. The node picks them, so the page stays light however many there are.
 
 import * as api from "./api.js";
-import { html, note, table } from "./dom.js";
+import { html, note, table, toned } from "./dom.js";
 import { brief, number, time, timestamp } from "./format.js";
 import { choosing } from "./session.js";
 
@@ -38,8 +38,10 @@ export async function drawTop(task, choice) {
   const { level, complete, gap } = result.quality;
   const lacking = gap ? `; a restore gave up the readings from ${timestamp(gap[0])} to ${timestamp(gap[1])}` : "";
   const label = `${level}${complete ? "" : ", with some rows withheld"}${lacking}`;
+  const stale = task.lag_seconds > 1 ? [note(toned("warn", `These rows are ${task.lag_seconds} s behind.`))] : [];
   return [
-    table(headings, rows, key ? `This result has no row for ${key}.` : "This result has no rows."),
+    ...stale,
+    table(headings, rows, key ? `This result has no row for ${key}${complete ? "" : ", which may be withheld"}.` : "This result has no rows."),
     note(`${result.rows.length} of ${number(result.row_count)} rows${key ? ` for ${key}` : ""} at ${time(result.window_end * 1000)}, ${label}`),
   ];
 }

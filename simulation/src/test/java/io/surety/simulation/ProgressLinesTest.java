@@ -39,12 +39,12 @@ class ProgressLinesTest {
     }
 
     @Test
-    void aReplyWhoseStepsNeverMeetASlideSaysSo() {
+    void aReplyWhoseNextStepIsPastEveryClockSaysSo() {
         String sql = "SELECT home, COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '5' SECOND)"
                 + " GROUP BY window_end, home";
         homes.apply("", Homes.task("t", sql, ""));
         homes.run(10);
-        Subscription reply = subscribe(1, null, 5);
+        Subscription reply = subscribe(1, null, Long.MAX_VALUE);
 
         assertThat(next(reply)).contains("\"from\":1}");
         assertThat(next(reply)).contains("\"from\":" + Long.MAX_VALUE);

@@ -2,7 +2,9 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.ClusterStatus.TaskStatus;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,20 @@ class RestoredGraphTest {
                 .noneMatch(result -> result.get("quality").has("gap"));
         assertThat(grid.results("joined", backedUp + 2, backedUp + 14))
                 .allMatch(result -> result.get("quality").has("gap"));
+    }
+
+    @Test
+    void theStatusCountsTheRecentResultsThatHaveAGap() {
+        grid.apply(JOIN.formatted("wall", "wall", SECONDS));
+        grid.run(70);
+        grid.restore(5);
+        grid.run(20);
+        TaskStatus task = grid.cluster.status(0).tasks().getFirst();
+
+        assertThat(grid.results("joined", task.newest() - 59, task.newest()))
+                .filteredOn(result -> result.get("quality").has("gap"))
+                .isNotEmpty()
+                .hasSize(task.recent().withGap());
     }
 
     /** The slow network has a result decided between any two of the snapshots. */

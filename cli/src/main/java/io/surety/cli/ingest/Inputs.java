@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
 
 /** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
@@ -67,8 +66,7 @@ public final class Inputs implements Closeable {
         } catch (SuretyException e) {
             throw new SuretyException(e.code(), source.name() + ": " + e.detail());
         } catch (IOException e) {
-            throw new IOException(
-                    source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
+            throw source.named(e);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.Console;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -91,6 +93,23 @@ public record Source(String path) {
                             .clearDisplayOnFinish());
         }
         return inflated(raw);
+    }
+
+    /** The length of a file's text, for which a gzipped one is inflated to its end. */
+    long textBytes() throws IOException {
+        try (InputStream raw = openRaw();
+                InputStream text = inflated(openRaw())) {
+            return Gzip.beginsWith(raw.read(), raw.read())
+                    ? text.transferTo(OutputStream.nullOutputStream())
+                    : Files.size(Path.of(path));
+        } catch (IOException e) {
+            throw named(e);
+        }
+    }
+
+    IOException named(IOException failure) {
+        return new IOException(
+                name() + ": " + Objects.requireNonNullElse(failure.getMessage(), "it ends too soon"), failure);
     }
 
     InputStream openRaw() throws IOException {

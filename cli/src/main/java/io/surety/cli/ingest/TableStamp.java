@@ -5,8 +5,6 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -30,16 +28,20 @@ public final class TableStamp implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::awaitPassing));
     }
 
+    /** How long it may take to load these. Working that out takes time, so it comes before the clock is read. */
+    public static long loadMs(List<Source> sources) throws IOException {
+        long loadMs = START_MS;
+        for (Source source : sources) {
+            loadMs += source.live() ? 0 : source.textBytes() / BYTES_PER_MS;
+        }
+        return loadMs;
+    }
+
     /** The table's clock. Under the wall's it is put forward, within {@code ahead}, if the load may outlast the lateness. */
-    public static TableStamp of(ClusterStatus.StreamStatus table, StreamSchema schema, List<Source> sources)
-            throws IOException {
+    public static TableStamp of(long loadMs, ClusterStatus.StreamStatus table, StreamSchema schema) {
         BigDecimal now = table.now();
         if (now == null) {
             throw SuretyException.unavailable("this node does not know the clock of " + table.name() + " yet");
-        }
-        long loadMs = START_MS;
-        for (Source source : sources) {
-            loadMs += source.live() ? 0 : Files.size(Path.of(source.path())) / BYTES_PER_MS;
         }
         long nowMs = now.movePointRight(3).longValue();
         long nowNanos = System.nanoTime();

@@ -2,6 +2,7 @@ package io.surety.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadTest {
     static final StreamSchema SCHEMA = schema(10_000);
@@ -758,17 +760,42 @@ class LoadTest {
 
     @Test
     void noRowOfAFileIsSentBeforeItsChecksumIsKnown() throws IOException, InterruptedException {
+        assertNothingIsSavedFrom(new Source(damagedGzip().toString()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a pipe may never end, so its rows go at once", withExceptions = AssertionError.class)
+    void norOfAPipe() throws IOException, InterruptedException {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        new ProcessBuilder("cp", damagedGzip().toString(), pipe.toString()).start();
+        assertNothingIsSavedFrom(new Source(pipe.toString()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the clock has passed the row's second", withExceptions = AssertionError.class)
+    void aReplaysInvalidRowCanBeCorrected() throws IOException, InterruptedException {
+        replay(file(Stream.of(0L, 100L, 200L)) + (START + 150) + ",a,oops\n");
+        assertThatCode(() -> assertThat(replay(file(Stream.of(150L)))).startsWith("1 saved"))
+                .doesNotThrowAnyException();
+    }
+
+    private Path damagedGzip() throws IOException {
         Path file = directory.resolve("in.csv.gz");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
             out.write((HEADER + (START + ",a,1\n").repeat(100_000)).getBytes(UTF_8));
         }
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length - 6] ^= 1;
-        Source source = new Source(Files.write(file, bytes).toString());
+        return Files.write(file, bytes);
+    }
+
+    private void assertNothingIsSavedFrom(Source source) throws IOException, InterruptedException {
         stream.advanceClock(START * 1000);
         try (Inputs inputs = new Inputs();
                 Load load = Load.direct(stream, new Report(SCHEMA, List.of("a"), null))) {
-            Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, false);
+            Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, source.live());
             TextSeries series = new TextSeries(SCHEMA, List.of(text), OptionalLong::empty);
             assertThatIOException().isThrownBy(() -> inputs.read(0, source, series, load));
         }

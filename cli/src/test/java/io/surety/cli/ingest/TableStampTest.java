@@ -2,11 +2,30 @@ package io.surety.cli.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TableStampTest {
     private final AtomicLong clockMs = new AtomicLong();
+
+    @Test
+    void aGzippedFileGetsAsLongAsItsText(@TempDir Path directory) throws IOException {
+        Path plain = Files.writeString(directory.resolve("homes.csv"), "17,north\n".repeat(500_000));
+        Path gzipped = directory.resolve("homes.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(gzipped))) {
+            Files.copy(plain, out);
+        }
+        assertThat(TableStamp.loadMs(List.of(new Source(gzipped.toString()))))
+                .isEqualTo(TableStamp.loadMs(List.of(new Source(plain.toString()))))
+                .isEqualTo(4000);
+    }
 
     @Test
     void aLoadDoesNotEndBeforeItsRowsTakeEffect() {

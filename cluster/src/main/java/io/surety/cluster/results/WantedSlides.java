@@ -2,6 +2,7 @@ package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
 import io.surety.control.catalog.TaskEntry;
+import java.math.BigInteger;
 import java.util.Objects;
 
 /** Counts through the results that a query asks for. */
@@ -24,8 +25,16 @@ final class WantedSlides {
         this.task = task;
         this.query = query;
         this.step = Math.min(query.step(), 2 * FAR_FUTURE);
-        this.origin = Math.floorMod(from == Long.MIN_VALUE ? task.start() + 1 : from, step);
+        this.origin = meetingSlides(Math.floorMod(from == Long.MIN_VALUE ? task.start() + 1 : from, step));
         skipTo(from);
+    }
+
+    /** The first second from this one on whose steps ever fall on a window_end. */
+    private long meetingSlides(long second) {
+        long spacing = BigInteger.valueOf(step)
+                .gcd(BigInteger.valueOf(task.plan().slideSeconds()))
+                .longValueExact();
+        return second + Math.floorMod(task.resultThrough(second) - second, spacing);
     }
 
     long next() {
@@ -37,7 +46,7 @@ final class WantedSlides {
         skipTo(next + 1);
     }
 
-    /** Goes on to the first window_end from a slide on that falls on a step. Steps and slides may never meet. */
+    /** Goes on to the first window_end from a slide on that falls on a step. */
     void skipTo(long earliest) {
         long first = task.resultAfter(Math.max(Math.min(earliest, FAR_FUTURE), task.start() + 1) - 1);
         long last = Math.min(FAR_FUTURE, Objects.requireNonNullElse(query.until(), FAR_FUTURE));

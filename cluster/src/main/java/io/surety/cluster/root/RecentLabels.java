@@ -4,9 +4,9 @@ import io.surety.api.Achieved;
 import io.surety.control.ControlMachine;
 import io.surety.control.DecidedRun;
 import io.surety.control.ResultHeader;
+import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.operators.Globals;
-import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,17 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums up a task's newest labels from what was decided, so it costs nothing unasked and outlives a change of controller. */
 final class RecentLabels {
-    static final long SPAN_SECONDS = 60;
-
     private final ControlMachine machine;
     private final NavigableMap<Long, Sum> byResult = new TreeMap<>();
 
     /** Some results' labels, and why the query fails at the newest, if it does. */
     record Sum(Achieved achieved, @Nullable String failure) {
-        private static Sum of(QueryPlan plan, DecidedRun run) {
+        private static Sum of(TaskEntry task, DecidedRun run, Backups backups) {
             ResultHeader header = run.header();
             Globals globals = run.globals();
-            String failure = header.failureAt(plan, run.first(), globals);
+            String failure = header.failureAt(task.plan(), run.first(), globals);
             boolean delayed = header.delayed(run.first());
             long tookMs = header.ceilingMs() == 0 ? 0 : header.decidedAtMs() - run.first() * 1000;
             return new Sum(
@@ -34,6 +32,7 @@ final class RecentLabels {
                             header.degraded(globals) ? 1 : 0,
                             delayed ? 1 : 0,
                             failure == null ? 0 : 1,
+                            header.gaps(backups.gapsIn(task, run.first())).isEmpty() ? 0 : 1,
                             globals.rankError(),
                             header.coverage().share(),
                             header.ceilingMs(),
@@ -56,6 +55,7 @@ final class RecentLabels {
                             achieved.degraded() + older.degraded(),
                             achieved.delayed() + older.delayed(),
                             achieved.failed() + older.failed(),
+                            achieved.withGap() + older.withGap(),
                             Math.max(achieved.maxRankError(), older.maxRankError()),
                             Math.min(achieved.minCoverage(), older.minCoverage()),
                             achieved.ceilingMs(),
@@ -83,16 +83,17 @@ final class RecentLabels {
 
     /** Reads so many of the labels that it lacks, and says whether more are left. */
     boolean read(TaskEntry task, long newest, int most) {
-        long after = Math.max(task.start(), newest - SPAN_SECONDS);
+        long after = Math.max(task.start(), newest - Achieved.SPAN_SECONDS);
         byResult.headMap(after, true).clear();
         int left = most;
+        Backups backups = machine.state().map().backups();
         try {
             for (long end = newest; end > after; end -= task.plan().slideSeconds()) {
                 if (!byResult.containsKey(end)) {
                     if (left-- == 0) {
                         return true;
                     }
-                    byResult.put(end, Sum.of(task.plan(), DecidedRun.from(machine, task, end)));
+                    byResult.put(end, Sum.of(task, DecidedRun.from(machine, task, end), backups));
                 }
             }
         } catch (MissingSlidesException _) {

@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.api.Achieved;
 import io.surety.api.ClusterStatus;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
@@ -64,7 +65,7 @@ public final class Roots implements ControlReplica.TaskRoots {
             readingLabels = Async.all(
                     control.loop(),
                     control.state().map().tasks().stream()
-                            .map(task -> readLabels(task.id(), RecentLabels.SPAN_SECONDS / LABELS_A_STEP))
+                            .map(task -> readLabels(task.id(), Achieved.SPAN_SECONDS / LABELS_A_STEP))
                             .toList());
         }
         return readingLabels;

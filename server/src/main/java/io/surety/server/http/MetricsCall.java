@@ -39,7 +39,7 @@ final class MetricsCall {
         try {
             writer.write(text, registry.scrape());
             writer.write(text, RefusalMetrics.of(gateway.refusals()));
-            writer.write(text, StatusMetrics.of(status));
+            writer.write(text, StatusMetrics.of(status, System.currentTimeMillis()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

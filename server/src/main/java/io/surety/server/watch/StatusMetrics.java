@@ -22,10 +22,14 @@ public final class StatusMetrics {
             .withoutExemplars()
             .register(registry);
 
-    private StatusMetrics() {}
+    private final long nowMs;
 
-    public static MetricSnapshots of(ClusterStatus status) {
-        StatusMetrics metrics = new StatusMetrics();
+    private StatusMetrics(long nowMs) {
+        this.nowMs = nowMs;
+    }
+
+    public static MetricSnapshots of(ClusterStatus status, long nowMs) {
+        StatusMetrics metrics = new StatusMetrics(nowMs);
         metrics.addNode(status);
         status.streams()
                 .forEach(stream -> metrics.addStream(stream, status.node().id()));
@@ -79,13 +83,19 @@ public final class StatusMetrics {
         labels.labelValues(task.name(), "all").set(recent.results());
         labels.labelValues(task.name(), "approximate").set(recent.approximate());
         labels.labelValues(task.name(), "degraded").set(recent.degraded());
-        labels.labelValues(task.name(), "delayed").set(recent.delayed());
+        labels.labelValues(task.name(), "delayed").set(delaysAreOver(task, recent) ? 0 : recent.delayed());
         set(task, "rank_error", "The largest proven bound of the recent results", recent.maxRankError());
         set(task, "coverage", "The least coverage of the recent results", recent.minCoverage());
         if (recent.ceilingMs() > 0) {
             set(task, "ceiling_seconds", "When a result is due, after its window_end", recent.ceilingMs() / 1e3);
             set(task, "delay_seconds", "The longest from window_end to a recent decision", recent.maxDelayMs() / 1e3);
         }
+    }
+
+    /** A daily task's newest result stands for a day, but its delay ended when it came. */
+    private boolean delaysAreOver(ClusterStatus.TaskStatus task, Achieved recent) {
+        Long newest = task.newest();
+        return newest != null && nowMs > (newest + Achieved.SPAN_SECONDS) * 1000 + recent.delayMs();
     }
 
     private void addWebhook(Webhooks.Status webhook) {
