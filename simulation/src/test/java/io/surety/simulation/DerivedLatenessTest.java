@@ -2,8 +2,12 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.Gateway;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task on a derived stream closes its seconds when one on the stream itself does. */
 class DerivedLatenessTest {
@@ -24,9 +28,6 @@ class DerivedLatenessTest {
     private final Grid grid = new Grid(1, 3);
 
     @Test
-    @ExpectedToFail(
-            value = "derived streams start before they get the new terms",
-            withExceptions = AssertionError.class)
     void afterGoingLiveWithAClockThatWasNeverSet() {
         grid.apply(STREAM.formatted("clock: manual, lateness: 1h") + BOTH);
         grid.apply(STREAM.formatted("clock: wall, lateness: 2s") + BOTH);
@@ -35,7 +36,6 @@ class DerivedLatenessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new derived stream has only the newest terms", withExceptions = AssertionError.class)
     void whenItIsAddedWithALongerLateness() {
         grid.apply(STREAM.formatted("clock: manual, lateness: 2s") + BY_HOME);
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
@@ -43,6 +43,39 @@ class DerivedLatenessTest {
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
 
         assertThatBothKeepUp();
+    }
+
+    @Test
+    void afterGoingLiveWithNoWaitForTheOldAhead() {
+        long now = grid.simulation.nowMs() / 1000;
+        grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d") + BOTH);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (now - 100) * 1000));
+
+        assertThat(change("clock: wall, lateness: 5s")).isLessThan(now + 20);
+        assertThatBothKeepUp();
+    }
+
+    @Test
+    void whenAReadingFarAheadPutsAChangeOff() {
+        grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d") + BOTH);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
+        grid.send("readings", List.of(Map.of("ts", (START + 500) * 1000, "home", 1L, "plug", 1L, "a", 1L)));
+
+        assertThat(change("clock: manual, lateness: 1h, ahead: 1d")).isEqualTo(START + 502);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
+        assertThatBothKeepUp();
+    }
+
+    /** Returns the first slide of the new terms. */
+    private Long change(String terms) {
+        Gateway node = grid.cluster.gateway(0);
+        Manifest manifest =
+                ManifestCompiler.compile(STREAM.formatted(terms) + BOTH, grid.simulation.await(node.manifest()));
+        return grid.simulation
+                .await(node.apply(manifest, false))
+                .streams()
+                .getFirst()
+                .fromSlide();
     }
 
     private void assertThatBothKeepUp() {

@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.api.Applied;
 import io.surety.api.Gateway;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
@@ -40,6 +41,20 @@ class InexactHistoryTest {
         apply("fleet", FLEET, EXACT);
 
         assertExactFrom("reader", apply("reader", RECENT.formatted(input), EXACT));
+    }
+
+    @Test
+    void soDoesOneThatIsAddedByTheManifestThatMakesItsInputExact() {
+        Gateway gateway = grid.cluster.gateway(0);
+        Manifest both = ManifestCompiler.compile(
+                "tasks: {reader: {sql: \"%s\", contract: {%s}}, fleet: {sql: \"%s\", contract: {%s}}}"
+                        .formatted(RECENT.formatted("fleet"), EXACT, FLEET, EXACT),
+                grid.simulation.await(gateway.manifest()));
+        Applied.Change reader =
+                grid.simulation.await(gateway.apply(both, false)).tasks().getFirst();
+
+        assertThat(reader.name()).isEqualTo("reader");
+        assertExactFrom("reader", Objects.requireNonNull(reader.fromSlide()));
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.api.ResultQuery;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
@@ -61,6 +60,9 @@ class RemovalAfterAMissedMoveTest extends Restoring {
         send(1_000, 1_003, 1);
         cluster.simulation().runFor(20_000);
         assertThat(places()).hasSize(4);
+        // The input is gone by now. The tasks that begin afresh must keep their results until they are read.
+        applyAtTheSecond(4, "1h");
+        cluster.simulation().runFor(3_000);
 
         loseTwoAndRecover();
 
@@ -70,11 +72,7 @@ class RemovalAfterAMissedMoveTest extends Restoring {
 
         declare(withPartitions(4));
         send(1_003, 1_005, 1);
-        ResultQuery newest = new ResultQuery(
-                START + 1_003, START + 1_005, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false);
-        assertThat(Results.read(cluster, 0, "homes", newest))
-                .map(Restoring::sumOfRows)
-                .containsExactly(60L, 80L, 100L);
+        assertThat(sums(0, "homes", 1_005)).endsWith(20L, 40L, 60L, 80L, 100L);
     }
 
     private void makeAndSplitWithoutTheFirst(String retain) {

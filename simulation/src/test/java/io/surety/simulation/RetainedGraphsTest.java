@@ -7,6 +7,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** Under {@code retain}, a new task that reads through vertices should start as early as one that does not. */
 class RetainedGraphsTest {
@@ -18,9 +19,9 @@ class RetainedGraphsTest {
     private final Gateway node = grid.cluster.gateway(0);
 
     @Test
-    @ExpectedToFail(value = "a whole slide is added to its inner tasks' start", withExceptions = AssertionError.class)
     void aNewJoinSkipsNoWindow() {
         grid.declare("clock: wall, retain: 1h");
+        grid.goLive();
         grid.run(130);
         String homes = query("home", "SUM(a)");
 
@@ -30,6 +31,9 @@ class RetainedGraphsTest {
                         .formatted(query("home, plug", "SUM(a)"), homes));
 
         assertThat(joined).isEqualTo(add("plain", homes));
+
+        grid.run(65);
+        assertThat(sumOf("joined", joined)).isNotZero().isEqualTo(sumOf("plain", joined));
     }
 
     @Test
@@ -44,6 +48,14 @@ class RetainedGraphsTest {
         grid.run(20);
 
         assertThat(add("second", query("plug", "COUNT(DISTINCT a)"))).isLessThanOrEqualTo(T + 60);
+    }
+
+    private long sumOf(String task, long end) {
+        JsonNode result = grid.results(task, end, end).getFirst();
+        assertThat(result.at("/quality/delayed").asBoolean()).isFalse();
+        return Grid.rowsOf(result).stream()
+                .mapToLong(row -> (Long) row.getOrDefault("v", 0L))
+                .sum();
     }
 
     private static String query(String keys, String aggregate) {

@@ -13,7 +13,11 @@ import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,9 @@ public final class CatalogEdits {
 
     /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
     private static final long NOTICE_SLIDES = 3;
+
+    /** So far ahead, readings are common, and would be held up by terms that are still tentative. */
+    private static final long USUALLY_AHEAD_MS = 10_000;
 
     private CatalogEdits() {}
 
@@ -48,8 +55,13 @@ public final class CatalogEdits {
                 .filter(task -> before.task(task.name()).isEmpty())
                 .toList());
         InnerEdits.applyStreams(draft, inner);
+        // Running tasks first, since a new one's start depends on what its inputs' contracts have been.
+        Map<String, Applied.Change> changes = new HashMap<>();
+        manifest.tasks().stream()
+                .sorted(Comparator.comparing(task -> before.task(task.name()).isEmpty()))
+                .forEachOrdered(task -> changes.put(task.name(), applyTask(draft, manifest, task)));
         List<Applied.Change> tasks = manifest.tasks().stream()
-                .map(task -> applyTask(draft, manifest, task))
+                .map(task -> Objects.requireNonNull(changes.get(task.name())))
                 .toList();
         inner.tasks().stream()
                 .filter(task -> before.task(task.name()).isEmpty())
@@ -199,13 +211,13 @@ public final class CatalogEdits {
         }
     }
 
-    /** New terms cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
+    /** The earliest slide for new terms. Their adoption moves it past any that holds readings already. */
     private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
         if (keepsTerms(stream, wanted)) {
             return draft.dueThrough(stream) + 1;
         }
         long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
-        long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
+        long untouched = StreamSchema.slideOf(clockMs + Math.min(stream.schema().aheadMs(), USUALLY_AHEAD_MS))
                 + 1
                 + (wanted.wallClock() ? NOTICE_SLIDES : 0);
         return Math.max(untouched, stream.rateLimits().getLast().fromSlide() + 1);

@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import io.surety.dataflow.feed.FeedId;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
@@ -40,7 +41,9 @@ final class Starts {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         long blocksFloor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
         long after = stream.definition().wallClock()
-                ? Math.max(stream.origin(), stream.timetable().dueThrough(draft.clusterTimeMs()))
+                ? Math.max(
+                        stream.origin(),
+                        stream.timetable().dueThrough(draft.clusterTimeMs()) - leadOf(draft.map(), task))
                 : stream.origin();
         KeyedPlan keyed = task.plan().keyed();
         if (keyed != null) {
@@ -87,6 +90,33 @@ final class Starts {
             draft.advanceMark(FeedId.rows(task.id(), 0), first - 1, first - 1);
         }
         return first;
+    }
+
+    /**
+     * How far in the past a live inner task begins, if readings are retained. Whatever reads its results starts at the
+     * second of them, so each level of a query would otherwise cost its task a result.
+     */
+    static long leadOf(ClusterMap map, TaskEntry task) {
+        StreamDefinition stream = map.stream(task.streamId()).orElseThrow().definition();
+        String clock = stream.derivation() == null
+                ? stream.name()
+                : stream.derivation().clock();
+        if (!Upstream.isInner(task.name())
+                || map.stream(clock).orElseThrow().definition().retainMs() == 0) {
+            return 0;
+        }
+        // Only a task on a derived stream can read another's results.
+        long levels = 1
+                + map.tasks().stream()
+                        .map(owner -> owner.definition().upstream().tasks())
+                        .filter(steps ->
+                                steps.stream().anyMatch(step -> step.name().equals(task.name())))
+                        .mapToLong(steps -> steps.stream()
+                                .filter(step -> Upstream.isInner(step.stream()))
+                                .count())
+                        .max()
+                        .orElse(0);
+        return levels * (task.resultAfter(0) - task.resultThrough(0));
     }
 
     /** A label is made from those of all the results in its window, and these can expire before their rows do. */

@@ -290,6 +290,24 @@ public record StreamEntry(
         return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
     }
 
+    /** This derived stream, about to start, with the lateness that each slide has in its clock's stream. */
+    StreamEntry withTermsOf(StreamEntry clock) {
+        List<Terms> followed = clock.rateLimits.stream()
+                .map(terms -> {
+                    Timing timing = Objects.requireNonNull(terms.timing());
+                    Timing own = new Timing(timing.latenessMs(), timing.aheadMs(), 0, null);
+                    return new Terms(terms.fromSlide(), 0, own, terms.tentative(), terms.forgotten());
+                })
+                .toList();
+        return new StreamEntry(
+                id, definition.following(clock.definition), start, followed, clock.adoptedFrom, partitions, counts);
+    }
+
+    /** The last slide before its newest adopted change, or Long.MIN_VALUE. */
+    public long changedAfter() {
+        return adoptedFrom.isEmpty() ? Long.MIN_VALUE : adoptedFrom.getLast() - 1;
+    }
+
     /** Every partition has committed its first changes, before it used any slide past {@code inUse}. */
     StreamEntry withAdoptions(int changes, long inUse) {
         List<Long> slides = new ArrayList<>(adoptedFrom);

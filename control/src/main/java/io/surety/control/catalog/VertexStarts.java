@@ -29,7 +29,8 @@ public final class VertexStarts {
         StreamDefinition.Derivation derivation =
                 Objects.requireNonNull(stream.definition().derivation());
         VertexEntry vertex = map.vertex(derivation.vertex()).orElseThrow();
-        StreamEntry.Start clock = map.stream(derivation.clock()).orElseThrow().start();
+        StreamEntry leader = map.stream(derivation.clock()).orElseThrow();
+        StreamEntry.Start clock = leader.start();
         if (vertex.start() == null || clock == null) {
             return false;
         }
@@ -37,7 +38,7 @@ public final class VertexStarts {
         Backups.inheritGaps(draft, stream);
         Starts.startAt(
                 draft,
-                stream,
+                stream.withTermsOf(leader),
                 new StreamEntry.Start(origin, draft.version(), clock.live()),
                 draft.markOf(FeedId.vertex(vertex.id(), 0)).floor());
         return true;
@@ -70,7 +71,7 @@ public final class VertexStarts {
         }
         long longestWindow = new Graph(map)
                 .readersOf(entry.vertex().asSource()).stream()
-                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()))
+                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()) + Starts.leadOf(map, task))
                         .max()
                         .orElse(0);
         return draft.dueThrough(beside) - longestWindow;

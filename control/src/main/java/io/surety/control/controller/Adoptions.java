@@ -8,6 +8,7 @@ import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +37,10 @@ final class Adoptions {
     void stateChanged() {
         ControlState state = replica.state();
         for (StreamEntry stream : state.map().streams()) {
-            if (!stopped && stream.adopted() < stream.changes() && underWay.add(stream.id())) {
+            if (!stopped
+                    && isUnsettled(stream)
+                    && clockOf(state, stream).filter(Adoptions::isUnsettled).isEmpty()
+                    && underWay.add(stream.id())) {
                 Runnable done = () -> {
                     underWay.remove(stream.id());
                     stateChanged();
@@ -50,11 +54,23 @@ final class Adoptions {
         stopped = true;
     }
 
+    private static boolean isUnsettled(StreamEntry stream) {
+        return stream.adopted() < stream.changes();
+    }
+
+    /** The stream whose lateness a derived one follows. Its change comes first, and says where the other's may begin. */
+    private static Optional<StreamEntry> clockOf(ControlState state, StreamEntry stream) {
+        return Optional.ofNullable(stream.definition().derivation())
+                .flatMap(derivation -> state.map().stream(derivation.clock()));
+    }
+
     private CompletableFuture<Long> adopt(ControlState state, StreamEntry stream) {
+        long followsAfter =
+                clockOf(state, stream).map(StreamEntry::changedAfter).orElse(Long.MIN_VALUE);
         return Async.then(
                 loop,
                 Async.call(mainLoop, () -> partitions.sync(state, stream.id())),
-                inUse -> replica.edit(
-                        draft -> CatalogEdits.recordAdoption(draft, stream.id(), stream.changes(), inUse)));
+                inUse -> replica.edit(draft -> CatalogEdits.recordAdoption(
+                        draft, stream.id(), stream.changes(), Math.max(inUse, followsAfter))));
     }
 }

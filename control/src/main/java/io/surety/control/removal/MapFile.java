@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** The last map that this node acted on, which so outlives the control nodes' disks. Used on the main loop. */
 public final class MapFile {
     private static final String FILE = "map";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Its order names no emptied nodes. */
+    private static final int OLDEST_VERSION = 1;
+
     private static final Codec<Content> CODEC = Codec.json(Content.class);
 
     /** A replay moves its manual clock hundreds of times a second. */
@@ -30,8 +34,8 @@ public final class MapFile {
     public MapFile(Platform platform) {
         this.platform = platform;
         this.loop = platform.mainLoop();
-        byte[] stored = CheckedFile.read(platform.disk(), FILE, FORMAT_VERSION);
-        this.content = stored == null ? new Content(null, null) : CODEC.decode(stored);
+        CheckedFile.Versioned stored = CheckedFile.read(platform.disk(), FILE, OLDEST_VERSION, FORMAT_VERSION);
+        this.content = stored == null ? new Content(null, null) : CODEC.decode(stored.content());
     }
 
     public @Nullable ControlState state() {
