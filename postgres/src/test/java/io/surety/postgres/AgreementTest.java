@@ -65,16 +65,9 @@ class AgreementTest extends Fixture {
     /** The queries that still differ. {@link OpenDifferencesTest} shows each kind. */
     private static final Pattern OPEN = Pattern.compile(String.join(
             "|",
-            "-- open",
-            "::(interval|integer\\[\\])\\)::text",
-            "array_agg.*integer\\[\\]",
+            "::integer\\[\\]\\)::text",
             "\"(ceil|ceiling|trunc|round)\"\\(\\('-0.5'::double",
-            "\"round\"\\(\\('2.5'::double",
-            "\"date_trunc\"\\(\\('century'",
-            "\"make_timestamptz\"\\(\\('-2'",
-            "\"(regexp_split_to_table|string_to_array)\".*, \\(null",
-            "with time zone\\) - \\('-1 day 2 hours'",
-            "NULL}.*(<@|@>).*NULL}"));
+            "\"make_(date|timestamp|timestamptz)\"\\(\\('-2'"));
 
     private static @Nullable RealPostgres server;
     private Connection real;

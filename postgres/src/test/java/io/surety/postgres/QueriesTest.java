@@ -40,6 +40,8 @@ class QueriesTest extends Fixture {
             window_end >= to_timestamp(1800000050500 / 1000) | 50-99
             window_end::date = '2027-01-15' and window_end >= '2027-01-15 08:01:00Z' | 60-99
             extract(epoch from window_end)::bigint % 10 = 0 and extract(hour from window_end) = 8 and window_end::timestamp::time > '07:00' | 10-99
+            date_trunc('minute', window_end) >= '2027-01-15 08:01:00Z' | 60-99
+            home = (round(5) / 2 * 2)::bigint | 10-99/5
             7 / 2 = 3 | 10-99
             home = (7 / 2)::bigint | 10-99/3
             home = 3 | 10-99/3

@@ -24,14 +24,14 @@ select count(*) from loads where load = any('{2.0204}') -- or an error
 select (round(count(*), 1) / 7)::float8, round(max(home)) / 2, trunc(max(home)) / 2, sign(max(home)) / 2, floor(max(home)) / 2 from loads
 select avg(window_end - seen + home * interval '7 hours') from loads
 select corr(share, load), regr_slope(load, share), regr_r2(load, share), regr_intercept(load, share) from loads
-select 1 <> all(null::int[]), 1 = any(null::int[]) -- open
+select 1 <> all(null::int[]), 1 = any(null::int[])
 select 1e3 / 7, 2 ^ 3, 5 % 2.5, round(2.5), 2.5::int, 2.5::float8::int, 3.5::float8::int
-select round(avg(x)), avg(x)::int, round(5.0 / 2), (5.0 / 2)::int from (values (2), (3)) t(x) -- open
-select round(share), share::int, round(share * 5) from loads where load = 1.010 -- open
+select round(avg(x)), avg(x)::int, round(5.0 / 2), (5.0 / 2)::int from (values (2), (3)) t(x)
+select round(share), share::int, round(share * 5) from loads where load = 1.010
 select extract(epoch from interval '1 year 1 month')
-select extract(milliseconds from max(seen) + interval '1 microsecond'), extract(week from max(seen)), extract(timezone from max(seen)) from loads -- open
+select extract(milliseconds from max(seen) + interval '1 microsecond'), extract(week from max(seen)), extract(timezone from max(seen)) from loads
 select extract(hour from interval '50 hours'), extract(day from interval '50 hours'), extract(epoch from date '2020-01-01')
-select (1, null) = (1, null), (1, 2) < (1, null) -- open
+select (1, null) = (1, null), (1, 2) < (1, null)
 select substring('hello' from 2 for 2), position('l' in 'hello'), trim(both 'h' from 'hello'), concat('a', null, 1)
 select regexp_replace('abcabc', '(b)', '\1\1', 'g'), split_part('a,b', ',', 2), string_to_array('a,b', ',')
 select greatest(1, null), nullif(1, 1), 3 between symmetric 4 and 2 -- or an error
@@ -46,3 +46,19 @@ select window_end - lag(window_end) over w from loads where home = 1 window w as
 select (max(window_end) - min(window_end)) / 2 from loads -- or an error
 select date_bin('1 day', max(window_end) at time zone 'Asia/Tokyo', '2001-01-01') from loads
 select generate_series from (select generate_series(1, 3)) t -- or an error
+select (5.0 / 2)::int, round(5.0 / 2), (5 / 2.0::float8)::int, round(5 / 2.0::float8), cast(2.5 as double precision)::int, 2.5e0::int
+with a as (select avg(home) as m, avg(home * share * 2) - 0.5 as f from loads) select m::int, f::int, round(m), round(f) from a, (select 1) b
+select (home / 2.0)::int, round(home::float8 / 2), (home::float8 / 2)::int from loads group by 1, 2, 3 order by 1, 2
+select (home / 2.0)::int, home::float8::text from loads group by (loads.home / 2.0)::int, 2 order by 2
+select f::int, round(f) from (select (home * 0.5)::float8 as f from loads group by 1) x order by f
+select (select avg(home) from loads)::int, cast(avg(2.5) over () as bigint)
+select extract(epoch from to_timestamp(2.5))::int, date_part('epoch', to_timestamp(2.5))::int
+select percentile_cont(0.5) within group (order by home)::int, round(percentile_cont(0.5) within group (order by home)) from loads
+select count(*) from loads where home not in (select unnest(null::int[])) and home <> all('{1}'::int[])
+select count(*) filter (where (home, share) >= (0, 0.5)), count(*) filter (where (share, odd, 1) <> (0.5, false, 1)) from loads
+select length(1::float8::text), length(2::float8 || 'x'), length(concat(2::float8, true, null)), true || 'x', interval '2 months' || ''
+select timestamptz '2023-10-30 02:30:00Z' - interval '1 day 2 hours', timestamptz '2023-03-31 00:30:00+02' + interval '-1 month -1 day -2 hours'
+select date_trunc('month', date '2027-01-15'), array_agg(array[1, 2])
+select row(1, 'a b') -- or an error
+select count(*) from loads where home = (round(5) / 2 * 2)::bigint
+select count(*) from loads where window_end > to_timestamp(1800000090 + round(2.5::float8))

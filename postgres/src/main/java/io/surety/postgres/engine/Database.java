@@ -10,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Struct;
 import java.sql.Timestamp;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -122,12 +123,12 @@ public final class Database implements AutoCloseable {
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(written, false));
-            plans.addAll(sandbox.plans(written, true).values());
+            plans.addAll(sandbox.plans(sql, true).values());
             // A common table that is used twice runs once, which hides the range that each use asks for.
-            String inlined = COMMON_QUERY.matcher(code).replaceAll("as not materialized ");
-            if (!inlined.equals(code)) {
-                plans.addAll(sandbox.plans(sandbox.checked(new SqlText(inlined, query.quoted())), true)
-                        .values());
+            SqlText repaired = SqlText.of(sql);
+            String inlined = COMMON_QUERY.matcher(repaired.code()).replaceAll("as not materialized ");
+            if (!inlined.equals(repaired.code())) {
+                plans.addAll(sandbox.plans(repaired.spell(inlined), true).values());
             }
             Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
             wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
@@ -193,14 +194,26 @@ public final class Database implements AutoCloseable {
             for (; rows.next(); count++) {
                 for (int index = 0; index < row.length; index++) {
                     Object value = rows.getObject(index + 1);
-                    row[index] = value instanceof Array array
-                            ? array.getArray()
-                            : value instanceof Timestamp ? rows.getObject(index + 1, LocalDateTime.class) : value;
+                    row[index] =
+                            value instanceof Timestamp ? rows.getObject(index + 1, LocalDateTime.class) : plain(value);
                 }
                 answer.add(row);
             }
         }
         return count;
+    }
+
+    private static @Nullable Object plain(@Nullable Object value) throws SQLException {
+        if (value instanceof Array array) {
+            @Nullable Object[] items = (Object[]) array.getArray();
+            for (int index = 0; index < items.length; index++) {
+                items[index] = plain(items[index]);
+            }
+            return items;
+        } else if (value instanceof Struct) {
+            throw SqlState.NOT_SUPPORTED.because("a row cannot be sent as one value: select its fields");
+        }
+        return value;
     }
 
     /** DuckDB names a column by its whole expression, and PostgreSQL by its function or by what is cast. */

@@ -24,11 +24,11 @@ final class Mismatches {
                     refuseAbbreviation(zone.group(1));
                 }
             } else if (is(term, "name", "date_trunc")
-                    && textOf(term.at("/children/0")).matches("(?i)cent.*|mil(s|lenn.*)?")) {
+                    && textOf(Plans.uncast(term.at("/children/0"))).matches("(?i)cent.*|mil(s|lenn.*)?")) {
                 // DuckDB's begin a year early.
                 throw SqlState.NOT_SUPPORTED.because("date_trunc goes up to decades");
             } else if (is(term, "name", "timezone") && term.path("children").size() == 2) {
-                refuseAbbreviation(textOf(term.at("/children/0")));
+                refuseAbbreviation(textOf(Plans.uncast(term.at("/children/0"))));
             } else if (is(term, "name", "//") && is(term.path("return_type"), "id", "HUGEINT")) {
                 // DuckDB always drops the fraction. PostgreSQL keeps it if bigints were summed.
                 throw SqlState.NOT_SUPPORTED.because("to divide with a sum of whole numbers, write sum(...)::numeric"

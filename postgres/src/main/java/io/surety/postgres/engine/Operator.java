@@ -1,12 +1,15 @@
 package io.surety.postgres.engine;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A step of an optimized plan.
+ * A step of a plan.
  *
  * @param newest by task, the window_end of its newest result that has rows
  */
@@ -53,6 +56,41 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
             return 0;
         }
         return mapOf(side).isEmpty() ? child(side).width() : mapOf(side).size();
+    }
+
+    /** The side that one of a join's columns comes from. */
+    int sideOf(int column) {
+        return column < widthOf(0) ? 0 : 1;
+    }
+
+    int columnAtItsSide(int column) {
+        int place = column - sideOf(column) * widthOf(0);
+        return mapOf(sideOf(column)).path(place).asInt(place);
+    }
+
+    /** The query of the common table that it reads. */
+    Optional<Operator> definition() {
+        for (Operator outer = parent; outer != null; outer = outer.parent) {
+            if (outer.type().equals("MATERIALIZED_CTE")
+                    && outer.node.path("table_index").equals(node.path("cte_index"))) {
+                return Optional.of(outer.child(0));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** It, and all the steps that it reads. */
+    Stream<Operator> steps() {
+        return Stream.concat(
+                Stream.of(this),
+                IntStream.range(0, count("children")).mapToObj(this::child).flatMap(Operator::steps));
+    }
+
+    /** Its own terms, and all their parts. */
+    Stream<JsonNode> terms() {
+        return node.propertyStream()
+                .filter(field -> !field.getKey().equals("children"))
+                .flatMap(field -> Plans.within(field.getValue()));
     }
 
     /** How many columns it gives. */

@@ -285,6 +285,8 @@ record PlanFilters(Operator input) {
         BigDecimal bound = isTime(low) ? seconds(high) : isTime(high) ? seconds(low) : null;
         if (!fieldsOf(low).isEmpty() && !fieldsOf(high).isEmpty()) {
             return asking(ordered(fieldsOf(low).getFirst(), fieldsOf(high).getFirst(), true));
+        } else if (is(high, "name", "least") && isTime(high.at("/children/0")) && seconds(low) != null) {
+            return ordered(low, high.at("/children/0"), orEqual);
         } else if (bound == null) {
             ObjectNode pair = Json.MAPPER.createObjectNode().set("left", low).set("right", high);
             String comparison = orEqual ? "COMPARE_LESSTHANOREQUALTO" : "COMPARE_LESSTHAN";

@@ -40,6 +40,10 @@ final class Plans {
         return Json.MAPPER.createObjectNode().put("type", "VALUE_CONSTANT").set("value", value);
     }
 
+    static JsonNode uncast(JsonNode term) {
+        return term.has("child") ? uncast(term.path("child")) : term;
+    }
+
     static JsonNode valueOf(JsonNode constant) {
         return constant.at("/value/value");
     }

@@ -1,6 +1,8 @@
 package io.surety.postgres.engine;
 
 import static io.surety.postgres.engine.Plans.is;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -13,16 +15,34 @@ import tools.jackson.databind.node.ObjectNode;
 final class Syntax {
     static final String PLACE = "query_location";
 
+    /** A template names each by a letter. */
+    static final int MAX_ARGUMENTS = 26;
+
     private final Sandbox sandbox;
     private final String sql;
+    /** Places count bytes. */
+    private final String bytes;
+
     private final JsonNode original;
     private final JsonNode tree;
 
     Syntax(String sql, Sandbox sandbox) throws SQLException {
         this.sandbox = sandbox;
         this.sql = sql;
+        bytes = new String(sql.getBytes(UTF_8), ISO_8859_1);
         original = sandbox.syntax(sql);
         tree = original.deepCopy();
+    }
+
+    /** Whether a plan's cast was written. One that DuckDB adds has the place of what it casts. */
+    boolean hasCast(JsonNode cast) {
+        return !cast.path(PLACE).equals(cast.path("child").path(PLACE))
+                && Stream.of("::", "cast(", "cast (").anyMatch(word -> hasAt(cast, word));
+    }
+
+    boolean hasAt(JsonNode term, String word) {
+        JsonNode place = term.path(PLACE);
+        return place.canConvertToInt() && bytes.regionMatches(true, place.intValue(), word, 0, word.length());
     }
 
     List<JsonNode> calls(String function) {
@@ -35,14 +55,18 @@ final class Syntax {
                 .toList();
     }
 
-    /** The call that a plan's term was made of, and its twins in that SELECT: a plan has what is grouped by only once. */
-    List<JsonNode> callsBehind(JsonNode term) {
+    /** The call or cast that a plan's term was made of, and its twins in that SELECT: a plan has what is grouped by only once. */
+    List<JsonNode> termsBehind(JsonNode term) {
         String function = Plans.text(term, "name");
         for (JsonNode select : Plans.within(tree)
                 .filter(node -> is(node, "type", "SELECT_NODE"))
                 .toList()
                 .reversed()) {
-            List<JsonNode> calls = calls(function, select);
+            List<JsonNode> calls = function.isEmpty()
+                    ? Plans.within(select)
+                            .filter(node -> is(node, "class", "CAST"))
+                            .toList()
+                    : calls(function, select);
             for (JsonNode call : calls) {
                 if (placesOf(call, select).anyMatch(term.path(PLACE)::equals)) {
                     JsonNode meaning = meaningOf(call);
@@ -87,6 +111,15 @@ final class Syntax {
 
     /** Puts some SQL in a term's place. There {@code it} is that term, and {@code a} and {@code b} are its first arguments. */
     void replace(JsonNode term, String template) throws SQLException {
+        replace(
+                term,
+                template,
+                term.has("child")
+                        ? List.of(term.path("child"))
+                        : List.copyOf(term.path("children").values()));
+    }
+
+    void replace(JsonNode term, String template, List<JsonNode> arguments) throws SQLException {
         ObjectNode node = (ObjectNode) term;
         ObjectNode made = (ObjectNode) sandbox.syntax("select " + template).at("/statements/0/node/select_list/0");
         String alias = Plans.text(node, "alias");
@@ -96,8 +129,7 @@ final class Syntax {
                 .toList()
                 .forEach(part -> {
                     String name = part.at("/column_names/0").asString();
-                    JsonNode given =
-                            name.equals("it") ? node : node.path("children").path(name.charAt(0) - 'a');
+                    JsonNode given = name.equals("it") ? node : arguments.get(name.charAt(0) - 'a');
                     ((ObjectNode) part).removeAll().setAll((ObjectNode) given);
                 });
         node.removeAll().setAll(made).put("alias", alias);

@@ -161,9 +161,8 @@ record Times(long offset, boolean computed) {
     }
 
     private List<Box> ofJoin(Operator join, int index) {
-        int left = join.widthOf(0);
-        int side = index < left ? 0 : 1;
-        int column = join.mapOf(side).path(index - side * left).asInt(index - side * left);
+        int side = join.sideOf(index);
+        int column = join.columnAtItsSide(index);
         List<Box> times = ofColumn(join.child(side), column);
         for (JsonNode condition : join.node().path("conditions")) {
             if (!join.keepsUnmatched(side)

@@ -83,7 +83,9 @@ public final class Cells {
             case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
             case Object[] items ->
                 Stream.of(items)
-                        .map(item -> item == null ? "NULL" : element(text(item, zone)))
+                        .map(item -> item == null
+                                ? "NULL"
+                                : item instanceof Object[] ? text(item, zone) : element(text(item, zone)))
                         .collect(Collectors.joining(",", "{", "}"));
             default -> value.toString();
         };

@@ -117,7 +117,19 @@ CREATE MACRO "extract"(part, moment) AS date_part(part, moment)::decimal(18), (m
 CREATE MACRO pg_elapsed(later, earlier) AS make_timestamp(epoch_us(later)) - make_timestamp(epoch_us(earlier));
 CREATE MACRO pg_trunc(part, moment) AS CASE
   WHEN date_trunc(part, timestamp '2000-01-01 01:00:00') <= timestamp '2000-01-01' THEN date_trunc(part, moment)
-  ELSE make_timestamptz(epoch_us(moment) - epoch_us(moment::timestamp) + epoch_us(date_trunc(part, moment::timestamp))) END;
+  -- least() changes nothing, but tells PlanFilters.java that earlier results need not be read.
+  ELSE least(moment, make_timestamptz(epoch_us(moment) - epoch_us(moment::timestamp) + epoch_us(date_trunc(part, moment::timestamp)))) END;
+
+-- For Repairs.java too. Going back, DuckDB would take the hours first and the months last.
+CREATE MACRO pg_months(span) AS to_months(12 * year(span) + month(span));
+CREATE MACRO pg_later(moment, span) AS moment + pg_months(span) + to_days(day(span)) + (span - pg_months(span) - to_days(day(span)));
+CREATE MACRO pg_round(x) AS if(abs(x - trunc(x)) = 0.5, 2 * round(x / 2), round(x));
+CREATE MACRO pg_text(x) AS CASE
+  WHEN typeof(x) IN ('FLOAT', 'DOUBLE') THEN regexp_replace(x::text, '\.0$', '')
+  WHEN typeof(x) = 'INTERVAL' THEN regexp_replace(
+    regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\0s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g')
+  ELSE x::text END;
+CREATE MACRO pg_output(x) AS if(typeof(x) = 'BOOLEAN', left(x::text, 1), pg_text(x));
 
 -- For Picks.java and Trials.java. The lambda keeps a subquery from running twice.
 CREATE MACRO pg_seconds(given) AS CASE
