@@ -25,8 +25,14 @@ public interface MqttSessions {
      *
      * @param nonce tells it from the client's other connections
      * @param expiryMs for how long the client may resume the session once it has ended
+     * @param token a digest of the one that it has, or 0. A client has a session for each, and a new one begins as a copy
+     *     of the last that it used.
      */
-    record Connection(long client, long nonce, long expiryMs) {}
+    record Connection(long client, long nonce, long expiryMs, long token) {
+        public Connection(long client, long nonce, long expiryMs) {
+            this(client, nonce, expiryMs, 0);
+        }
+    }
 
     /**
      * Who takes a step.
@@ -51,10 +57,11 @@ public interface MqttSessions {
      * @param digest of its topic and payload
      * @param repeated its DUP flag
      * @param earliestMs the cluster's time from before it can have reached its node
+     * @param qos1 whether nothing but its DUP flag can show it to be a resend
      */
-    record Packet(int id, long number, long digest, boolean repeated, long earliestMs) {
+    record Packet(int id, long number, long digest, boolean repeated, long earliestMs, boolean qos1) {
         public Packet(int id, long number, long digest, boolean repeated) {
-            this(id, number, digest, repeated, UNKNOWN_CLOCK);
+            this(id, number, digest, repeated, UNKNOWN_CLOCK, false);
         }
     }
 
@@ -74,7 +81,12 @@ public interface MqttSessions {
         }
     }
 
-    record Stamp(long streamId, BitSet rows, long timeMs) {}
+    /** The time of some rows, and whether a {@link Finding} has shown them to be saved under it. */
+    record Stamp(long streamId, BitSet rows, long timeMs, boolean saved) {
+        public Stamp(long streamId, BitSet rows, long timeMs) {
+            this(streamId, rows, timeMs, false);
+        }
+    }
 
     sealed interface Step {}
 
@@ -91,8 +103,17 @@ public interface MqttSessions {
         }
     }
 
+    /**
+     * Ends a session that 0.3.0 named after a client and its token, unless it still has messages. The reply is an
+     * {@link Opened} that describes it, if there is one.
+     */
+    record Retire(long client) implements Step {}
+
     /** For a message that will not be sent again. */
     record TakeTime(Wish wish) implements Step {}
+
+    /** Says which of an unanswered message's rows are saved under a time, and which can never be. */
+    record Finding(Connection connection, int packetId, Stamp stamp, BitSet saved, BitSet missed) implements Step {}
 
     record InSession(Caller caller, Action action) implements Step {}
 
@@ -102,8 +123,13 @@ public interface MqttSessions {
      * Comes before rows are sent to be saved. They get the times that an earlier send of the message gave them, if any.
      *
      * @param renew whether they can never be saved under the times that they have
+     * @param readings those rows, encoded with no times, so that their fate can be found out. Empty if no resend may come late.
      */
-    record Bind(Packet packet, Wish wish, boolean renew) implements Action {}
+    record Bind(Packet packet, Wish wish, boolean renew, byte[] readings) implements Action {
+        public Bind(Packet packet, Wish wish, boolean renew) {
+            this(packet, wish, renew, new byte[0]);
+        }
+    }
 
     /**
      * Comes before the PUBACK or PUBREC.
@@ -149,8 +175,17 @@ public interface MqttSessions {
     record Opened(long turn, boolean resumed, int subscriptions, List<Integer> packetIds, long ageMs)
             implements Reply {}
 
-    /** A message's times in one stream. If they are inherited, rows may have been saved under them already. */
-    record Stamped(List<Stamp> stamps, boolean inherited) implements Reply {}
+    /**
+     * A message's times in one stream.
+     *
+     * @param inherited whether rows may have been saved under them already
+     * @param sameValues whether any such rows are known to have been read as they are now
+     */
+    record Stamped(List<Stamp> stamps, boolean inherited, boolean sameValues) implements Reply {
+        public Stamped(List<Stamp> stamps, boolean inherited) {
+            this(stamps, inherited, !inherited);
+        }
+    }
 
     /** Like {@link Status#SETTLED}, for a message that was kept since it was not all saved. */
     record Kept(String reason) implements Reply {}

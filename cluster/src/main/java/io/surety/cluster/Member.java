@@ -1,5 +1,6 @@
 package io.surety.cluster;
 
+import io.surety.cluster.sessions.Inquests;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
@@ -95,8 +96,8 @@ final class Member {
                 new OperatorHeap(platform),
                 new Guards(platform),
                 new Lacks());
-        this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
+        this.replicas = new Replicas(services, new Inquests(services, (stream, batch) -> requests.ingest(stream, 0, batch, null)));
         this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);

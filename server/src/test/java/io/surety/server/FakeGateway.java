@@ -1,5 +1,6 @@
 package io.surety.server;
 
+import io.surety.sql.ManifestCompiler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -408,5 +409,20 @@ final class FakeGateway implements Gateway {
     private CompletableFuture<Void> note(String call) {
         calls.add(call);
         return completedFuture(null);
+    }
+
+    void mapBy(String declared) {
+        mappings = ManifestCompiler.compile("""
+                streams:
+                  readings:
+                    columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
+                    time: ts
+                    key: [home]
+                    lateness: 5s
+                    mqtt: [%s]
+                """.formatted(declared), new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .mqtt();
     }
 }

@@ -189,7 +189,10 @@ class MappedFaultsTest {
                         .value())
                 .asString()
                 .startsWith("invalid: row 1")
-                .endsWith("(2 of 4 rows refused)");
+                .endsWith("(1 of 4 rows refused)");
+        assertThat(gateway.saved.keySet())
+                .filteredOn(identity -> identity.getLast() == 4)
+                .hasSize(2);
         assertThat(gateway.saved.keySet())
                 .filteredOn(identity -> identity.getLast() == 1)
                 .hasSize(1);

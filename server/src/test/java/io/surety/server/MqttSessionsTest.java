@@ -1,5 +1,6 @@
 package io.surety.server;
 
+import java.util.BitSet;
 import static io.netty.handler.codec.mqtt.MqttQoS.AT_LEAST_ONCE;
 import static io.netty.handler.codec.mqtt.MqttQoS.AT_MOST_ONCE;
 import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
@@ -50,23 +51,8 @@ class MqttSessionsTest {
 
     @BeforeEach
     void start() {
-        map("{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}");
+        gateway.mapBy("{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}");
         gateway.horizonMs = 17_000;
-    }
-
-    private void map(String mappings) {
-        gateway.mappings = ManifestCompiler.compile("""
-                streams:
-                  readings:
-                    columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
-                    time: ts
-                    key: [home]
-                    lateness: 5s
-                    mqtt: [%s]
-                """.formatted(mappings), new Manifest(List.of(), List.of()))
-                .streams()
-                .getFirst()
-                .mqtt();
     }
 
     @AfterEach
@@ -512,17 +498,34 @@ class MqttSessionsTest {
         await(() -> !gateway.saved.isEmpty());
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "its partition no longer knows whether the first send was saved",
-            withExceptions = AssertionError.class)
-    void aResendThatComesAfterRememberIsSaved() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aResendThatComesAfterRememberCountsOnce(boolean firstWasSaved) throws Exception {
         leaveBeforeTheVerdict();
+        // As the group's leader finds once the second has closed.
+        BitSet row = BitSet.valueOf(new long[] {1});
+        sessions.take(0, List.of(new MqttSessions.Finding(
+                        ((MqttSessions.Open) sessions.taken.element()).connection(),
+                        1,
+                        new MqttSessions.Stamp(7, row, 7_000),
+                        firstWasSaved ? row : new BitSet(),
+                        firstWasSaved ? new BitSet() : row)))
+                .join();
         gateway.horizonMs = 30_000;
         gateway.closedBeforeMs = 15_000;
         gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        connect(false);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertThat(client.readAck().reasonCode()).isZero();
+        assertThat(gateway.saved).as("saved by the resend").hasSize(firstWasSaved ? 0 : 1);
+    }
+
+    @Test
+    void aResendIsSavedThoughAnotherValueHasTakenItsTime() throws Exception {
+        gateway.saved.put(List.of(7_000L, 1L), 5_000L);
+        leaveBeforeTheVerdict();
         resend("1,1");
-        assertThat(gateway.saved).hasSize(1);
+        assertThat(loadsByTime(1)).containsExactly(5L, 1L);
     }
 
     @Test
@@ -548,7 +551,7 @@ class MqttSessionsTest {
     }
 
     private void mapMeter(boolean byArrival) {
-        map("{topic: other, time: arrival}, {topic: meter, csv: "
+        gateway.mapBy("{topic: other, time: arrival}, {topic: meter, csv: "
                 + (byArrival ? "[_, home, load], time: arrival}" : "[ts, home, load]}"));
         gateway.streamsVersion.incrementAndGet();
     }
@@ -698,5 +701,18 @@ class MqttSessionsTest {
                 ? CompletableFuture.failedFuture(SuretyException.unavailable("no reply"))
                 : completedFuture(null);
         assertThat(sendABacklog()).isEqualTo(loadsByTime(1));
+    }
+
+    @Test
+    void atQos1AnEqualReadingWithNoDupFlagIsNew() throws Exception {
+        connect(false);
+        gateway.beforeIngest = () -> CompletableFuture.runAsync(this::hangUp);
+        client.publish(1, "meter", "1,1");
+        await(() -> !gateway.saved.isEmpty());
+        gateway.beforeIngest = () -> completedFuture(null);
+        assertThat(connect(false)).isTrue();
+        client.publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(2);
     }
 }

@@ -1,5 +1,15 @@
 package io.surety.simulation;
 
+import io.surety.sql.ManifestCompiler;
+import io.surety.query.manifest.Manifest;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.ErrorCode;
+import io.surety.platform.sim.Simulation;
+import java.util.function.IntFunction;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
@@ -152,5 +162,45 @@ class SessionGroupsTest {
         publishThrough(0);
         publishThrough(3);
         cluster.simulation().requireNoHalt();
+    }
+
+    @Test
+    void theyLearnWhatBecameOfAnUnansweredMessageBeforeItsPartitionsForget() {
+        Simulation simulation = cluster.simulation();
+        simulation.await(cluster.gateway(0).apply(ManifestCompiler.compile("""
+                streams:
+                  s: {columns: {ts: TIMESTAMP, id: BIGINT, w: BIGINT}, time: ts, key: [id], lateness: 5s, remember: 20s, partitions: 3}
+                """, new Manifest(List.of(), List.of())), false));
+        simulation.runFor(3_000);
+        StreamRoute route = simulation.await(cluster.gateway(0).route("s"));
+        ReadingBatch readings = new ReadingBatch(route.schema(), 8);
+        for (int id = 0; id < 8; id++) {
+            readings.longs(1)[readings.addRow()] = id;
+        }
+        byte[] timeless = readings.encode();
+        IntFunction<Stamped> publishAt = node -> {
+            Connection connection = new Connection(0, ++connections, 3_600_000);
+            Opened opened = (Opened) take(node, 0, new Open(connection, true));
+            Wish wish = new Wish(route.id(), rows(0xFF), List.of(5), simulation.nowMs());
+            Bind bind = new Bind(new Packet(1, 1, 42, true), wish, false, timeless);
+            return (Stamped) take(node, 0, new InSession(new Caller(connection, opened.turn(), 1), bind));
+        };
+        long firstMs = publishAt.apply(0).stamps().getFirst().timeMs();
+        Arrays.fill(readings.longs(0), firstMs);
+        readings.truncate(4);
+        simulation.await(cluster.gateway(0).ingest(route.id(), 0, readings.encode()));
+
+        cluster.machine(0).kill();
+        simulation.runFor(40_000);
+
+        List<Stamp> stamps = publishAt.apply(1).stamps();
+        assertThat(stamps).hasSize(2).startsWith(new Stamp(route.id(), rows(0x0F), firstMs, true));
+        assertThat(stamps.getLast().rows()).isEqualTo(rows(0xF0));
+        assertThat(stamps.getLast().timeMs()).isGreaterThan(firstMs + 30_000);
+        simulation.requireNoHalt();
+    }
+
+    private static BitSet rows(long bits) {
+        return BitSet.valueOf(new long[] {bits});
     }
 }

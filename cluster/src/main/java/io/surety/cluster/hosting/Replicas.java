@@ -1,5 +1,6 @@
 package io.surety.cluster.hosting;
 
+import io.surety.cluster.sessions.Inquests;
 import io.surety.cluster.combine.Combiners;
 import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.partition.PartitionHost;
@@ -42,13 +43,15 @@ public final class Replicas {
     private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
     private final Set<String> knownSideGroups = new HashSet<>();
+    private final Inquests inquests;
     private final LoadMeter meter;
     private final Combiners combiners;
     private final ReplicaHealth health;
     private final CloseTimer closes;
     private long placedVersion = -1;
 
-    public Replicas(NodeServices services) {
+    public Replicas(NodeServices services, Inquests inquests) {
+        this.inquests = inquests;
         this.services = services;
         this.meter = services.meter();
         this.combiners = new Combiners(services, meter);
@@ -155,7 +158,7 @@ public final class Replicas {
                     group.name(),
                     group.keepsMessages()
                             ? new KeptHost(services, group, brandNew)
-                            : new SessionsHost(services, group, map.sessions(), brandNew));
+                            : new SessionsHost(services, group, map.sessions(), brandNew, inquests));
         } else if (!wanted && firstSight && group.keepsMessages()) {
             KeptHost.deleteLeftovers(services.links().platform());
         }

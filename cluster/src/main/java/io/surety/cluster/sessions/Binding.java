@@ -1,5 +1,9 @@
 package io.surety.cluster.sessions;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Stamp;
@@ -13,6 +17,7 @@ import java.util.List;
 final class Binding {
     private static final int BYTES = 160;
     private static final int STAMP_BYTES = 96;
+    private static final int DOUBT_BYTES = 64;
 
     /** What its last connection may have sent. They are stored by position. */
     enum Answered {
@@ -52,6 +57,9 @@ final class Binding {
     /** No row has two. */
     private List<Stamp> stamps = List.of();
 
+    /** At most one for each stream. */
+    List<Doubt> doubts = List.of();
+
     Binding(long digest) {
         this.digest = digest;
     }
@@ -77,18 +85,48 @@ final class Binding {
     }
 
     /** Its rows lose the times that they had. */
-    void add(Stamp added) {
+    void add(Doubt added) {
+        Stamp stamp = added.stamp();
+        replace(stamp.rows(), stamp);
+        doubts = Stream.concat(doubtsOutside(stamp), Stream.of(added))
+                .filter(doubt -> doubt.readings().length > 0)
+                .toList();
+    }
+
+    /** Rows that missed their second are left with no time, so that a resend gives them one. */
+    void learn(Finding finding) {
+        Stamp stamp = finding.stamp();
+        if (doubts.stream().anyMatch(doubt -> doubt.stamp().equals(stamp))) {
+            BitSet known = (BitSet) finding.missed().clone();
+            known.or(finding.saved());
+            replace(known, new Stamp(stamp.streamId(), finding.saved(), stamp.timeMs(), true));
+            doubts = doubtsOutside(stamp).toList();
+        }
+    }
+
+    private Stream<Doubt> doubtsOutside(Stamp stamp) {
+        return doubts.stream().filter(doubt -> doubt.stamp().streamId() != stamp.streamId());
+    }
+
+    /** Whether an earlier send gave times to just these readings. */
+    boolean wasReadAs(Bind bind) {
+        return doubts.stream()
+                .anyMatch(doubt -> doubt.stamp().streamId() == bind.wish().streamId()
+                        && doubt.stamp().rows().equals(bind.wish().rows())
+                        && Arrays.equals(doubt.readings(), bind.readings()));
+    }
+
+    private void replace(BitSet replaced, Stamp added) {
         List<Stamp> all = new ArrayList<>();
         for (Stamp stamp : stamps) {
             BitSet rows = (BitSet) stamp.rows().clone();
             if (stamp.streamId() == added.streamId()) {
-                rows.andNot(added.rows());
+                rows.andNot(replaced);
             }
-            if (!rows.isEmpty()) {
-                all.add(new Stamp(stamp.streamId(), rows, stamp.timeMs()));
-            }
+            all.add(new Stamp(stamp.streamId(), rows, stamp.timeMs(), stamp.saved()));
         }
         all.add(added);
+        all.removeIf(stamp -> stamp.rows().isEmpty());
         stamps = List.copyOf(all);
     }
 
@@ -96,6 +134,7 @@ final class Binding {
     long bytes() {
         return BYTES
                 + 2L * keptFor.length()
+ + doubts.stream().mapToLong(doubt -> DOUBT_BYTES + (long) doubt.readings().length).sum()
                 + stamps.stream()
                         .mapToLong(stamp -> STAMP_BYTES + (long) stamp.rows().length() / Byte.SIZE)
                         .sum();
@@ -110,7 +149,7 @@ final class Binding {
                 .putSigned(leftAtMs)
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
-        out.putString(keptFor);
+        Doubt.CODEC.list().write(out.putString(keptFor), doubts);
     }
 
     static Binding read(ByteReader in, Format format) {
@@ -124,8 +163,9 @@ final class Binding {
         binding.received = in.getBoolean();
         binding.settled = in.getBoolean();
         binding.orphaned = in.getBoolean();
-        binding.stamps = List.copyOf(SessionCalls.STAMPS.read(in));
+        binding.stamps = List.copyOf(SessionCalls.stamps(format).read(in));
         binding.keptFor = format.addedText(in);
+        binding.doubts = format == Format.FIRST ? List.of() : List.copyOf(Doubt.CODEC.list().read(in));
         return binding;
     }
 }

@@ -30,6 +30,14 @@ enum Format {
         return this == FIRST ? absent : in.getSigned();
     }
 
+    boolean addedFlag(ByteReader in) {
+        return this != FIRST && in.getBoolean();
+    }
+
+    byte[] addedBytes(ByteReader in) {
+        return this == FIRST ? new byte[0] : in.getBytes();
+    }
+
     String addedText(ByteReader in) {
         return this == FIRST ? "" : in.getString();
     }

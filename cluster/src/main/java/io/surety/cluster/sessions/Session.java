@@ -1,5 +1,6 @@
 package io.surety.cluster.sessions;
 
+import io.surety.api.MqttSessions.Finding;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions.Answer;
@@ -54,6 +55,10 @@ final class Session {
     boolean resumed;
     boolean closed;
     int subscriptions;
+
+    /** Whether the client has since connected with another token. */
+    boolean setAside;
+
     private long usedAtMs;
     private long expiryMs;
 
@@ -104,7 +109,7 @@ final class Session {
                 && boundByOthersAtMs < caller.unsureFromMs();
     }
 
-    private boolean isResumable(long nowMs) {
+    boolean isResumable(long nowMs) {
         return expiryMs > 0 && nowMs <= usedAtMs + (closed ? 0 : SILENCE_MS) + expiryMs;
     }
 
@@ -128,9 +133,9 @@ final class Session {
             return Match.SAME;
         }
         boolean sameConnection = binding.nonce == connection.nonce();
-        // Some clients set no DUP flag. The id is enough in a resumed session, and until its PUBREL.
+        // Some clients set no DUP flag. At QoS 2 the id is enough in a resumed session, and until its PUBREL.
         boolean unreleased = rules != Format.FIRST && binding.answered == Answered.HOLDING_THE_ID;
-        boolean mayBeResend = packet.repeated() || (sameConnection ? unreleased : !binding.orphaned);
+        boolean mayBeResend = packet.repeated() || (!packet.qos1() && (sameConnection ? unreleased : !binding.orphaned));
         if (!mayBeResend || binding.digest != packet.digest()) {
             return Match.NEW;
         } else if (binding.answered != Answered.FREEING_THE_ID) {
@@ -146,7 +151,7 @@ final class Session {
     }
 
     /** Has a packet's id stand for the binding, with one more stamp if that is given. */
-    void bind(Packet packet, Binding binding, @Nullable Stamp added, long nowMs) {
+    void bind(Packet packet, Binding binding, @Nullable Doubt added, long nowMs) {
         drop(packet.id());
         if (!binding.isCarriedBy(connection, packet)) {
             binding.passTo(connection, packet);
@@ -170,7 +175,7 @@ final class Session {
     }
 
     /** For a message that {@link #isLeftTo} the caller. */
-    void renew(Caller caller, Packet packet, Stamp added) {
+    void renew(Caller caller, Packet packet, Doubt added) {
         Binding binding = Objects.requireNonNull(bindings.get(packet.id()));
         bytes -= binding.bytes();
         binding.add(added);
@@ -185,6 +190,20 @@ final class Session {
             binding.settled = answer.success();
             bytes -= binding.bytes();
             binding.keptFor = answer.keptFor();
+            binding.doubts = answer.success() ? List.of() : binding.doubts;
+            bytes += binding.bytes();
+        }
+    }
+
+    void listDoubts(List<Inquests.Case> cases) {
+        bindings.forEach((packetId, binding) -> binding.doubts.forEach(doubt -> cases.add(new Inquests.Case(connection, packetId, doubt))));
+    }
+
+    void learn(Finding finding) {
+        Binding binding = bindings.get(finding.packetId());
+        if (binding != null) {
+            bytes -= binding.bytes();
+            binding.learn(finding);
             bytes += binding.bytes();
         }
     }
@@ -256,17 +275,23 @@ final class Session {
         bytes = BYTES + bindings.values().stream().mapToLong(Binding::bytes).sum();
     }
 
+    Session copy() {
+        ByteWriter out = new ByteWriter();
+        write(out);
+        return read(new ByteReader(out.finish()), Format.CURRENT);
+    }
+
     void write(ByteWriter out) {
-        SessionCalls.CONNECTION.write(out, connection);
+        SessionCalls.writeConnection(out, connection);
         out.putVarint(turn).putSigned(usedAtMs).putVarint(sequence);
         out.putSigned(boundAtMs).putSigned(boundByOthersAtMs);
         bindings(Format.CURRENT)
                 .write(out.putBoolean(resumed).putBoolean(closed).putByte(subscriptions), bindings);
-        out.putSigned(expiryMs).putSigned(connectedByMs);
+        out.putSigned(expiryMs).putSigned(connectedByMs).putBoolean(setAside);
     }
 
     static Session read(ByteReader in, Format format) {
-        Session session = new Session(SessionCalls.CONNECTION.read(in), in.getVarint(), in.getSigned());
+        Session session = new Session(SessionCalls.readConnection(in, format), in.getVarint(), in.getSigned());
         session.sequence = in.getVarint();
         session.boundAtMs = in.getSigned();
         session.boundByOthersAtMs = in.getSigned();
@@ -276,6 +301,7 @@ final class Session {
         session.bindings = bindings(format).read(in);
         session.expiryMs = format.added(in, session.expiryMs);
         session.connectedByMs = format.added(in, UNKNOWN_CLOCK);
+        session.setAside = format.addedFlag(in);
         session.weigh();
         return session;
     }

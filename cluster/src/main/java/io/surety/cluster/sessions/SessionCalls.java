@@ -1,5 +1,7 @@
 package io.surety.cluster.sessions;
 
+import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Retire;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions.Action;
@@ -37,16 +39,7 @@ final class SessionCalls {
     static final Codec<Integer> PACKET_ID =
             new Codec<>((out, id) -> out.putVarint(id), in -> in.getCount(MAX_PACKET_ID));
     static final Codec<List<Integer>> KEYS = new Codec<>(ByteWriter::putInt, ByteReader::getInt).list();
-    static final Codec<Connection> CONNECTION = new Codec<>(
-            (out, connection) ->
-                    out.putLong(connection.client()).putLong(connection.nonce()).putVarint(connection.expiryMs()),
-            in -> new Connection(in.getLong(), in.getLong(), in.getVarint()));
-    static final Codec<List<Stamp>> STAMPS = new Codec<Stamp>(
-                    (out, stamp) -> out.putSigned(stamp.streamId())
-                            .putBytes(stamp.rows().toByteArray())
-                            .putSigned(stamp.timeMs()),
-                    in -> new Stamp(in.getSigned(), BitSet.valueOf(in.getBytes()), in.getSigned()))
-            .list();
+    static final Codec<List<Stamp>> STAMPS = stamps(Format.CURRENT);
     static final Codec<List<Step>> STEPS = steps(Format.CURRENT);
 
     static final Method<List<Step>, List<Reply>> TAKE = new Method<>(
@@ -62,6 +55,28 @@ final class SessionCalls {
     /** Reads that format, and writes the current one. */
     static Codec<List<Step>> steps(Format format) {
         return new Codec<Step>(SessionCalls::writeStep, in -> readStep(in, format)).list();
+    }
+
+    static Codec<List<Stamp>> stamps(Format format) {
+        return new Codec<Stamp>(SessionCalls::writeStamp, in -> readStamp(in, format)).list();
+    }
+
+    static void writeStamp(ByteWriter out, Stamp stamp) {
+        out.putSigned(stamp.streamId()).putBytes(stamp.rows().toByteArray());
+        out.putSigned(stamp.timeMs()).putBoolean(stamp.saved());
+    }
+
+    static Stamp readStamp(ByteReader in, Format format) {
+        return new Stamp(in.getSigned(), BitSet.valueOf(in.getBytes()), in.getSigned(), format.addedFlag(in));
+    }
+
+    static void writeConnection(ByteWriter out, Connection connection) {
+        out.putLong(connection.client()).putLong(connection.nonce());
+        out.putVarint(connection.expiryMs()).putSigned(connection.token());
+    }
+
+    static Connection readConnection(ByteReader in, Format format) {
+        return new Connection(in.getLong(), in.getLong(), in.getVarint(), format.added(in, 0));
     }
 
     private static void writeWish(ByteWriter out, Wish wish) {
@@ -80,23 +95,29 @@ final class SessionCalls {
 
     private static void writePacket(ByteWriter out, Packet packet) {
         out.putVarint(packet.id()).putVarint(packet.number()).putLong(packet.digest());
-        out.putBoolean(packet.repeated()).putSigned(packet.earliestMs());
+        out.putBoolean(packet.repeated()).putSigned(packet.earliestMs()).putBoolean(packet.qos1());
     }
 
     private static Packet readPacket(ByteReader in, Format format) {
         return new Packet(
-                PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean(), format.added(in, UNKNOWN_CLOCK));
+                PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean(), format.added(in, UNKNOWN_CLOCK), format.addedFlag(in));
     }
 
     private static void writeStep(ByteWriter out, Step step) {
         switch (step) {
             case Open open -> {
-                CONNECTION.write(out.putByte(0), open.connection());
+                writeConnection(out.putByte(0), open.connection());
                 out.putBoolean(open.mayResume()).putSigned(open.earliestMs()).putSigned(open.latestMs());
+            }
+            case Retire retire -> out.putByte(3).putLong(retire.client());
+            case Finding finding -> {
+                writeConnection(out.putByte(4), finding.connection());
+                writeStamp(out.putVarint(finding.packetId()), finding.stamp());
+                out.putBytes(finding.saved().toByteArray()).putBytes(finding.missed().toByteArray());
             }
             case TakeTime take -> writeWish(out.putByte(1), take.wish());
             case InSession(Caller caller, Action action) -> {
-                CONNECTION.write(out.putByte(2), caller.connection());
+                writeConnection(out.putByte(2), caller.connection());
                 writeAction(
                         out.putVarint(caller.turn())
                                 .putVarint(caller.sequence())
@@ -107,17 +128,19 @@ final class SessionCalls {
     }
 
     private static Step readStep(ByteReader in, Format format) {
-        return switch (in.getCount(2)) {
+        return switch (in.getCount(4)) {
             case 0 ->
                 new Open(
-                        CONNECTION.read(in),
+                        readConnection(in, format),
                         in.getBoolean(),
                         format.added(in, UNKNOWN_CLOCK),
                         format.added(in, UNKNOWN_CLOCK));
             case 1 -> new TakeTime(readWish(in, format));
+            case 3 -> new Retire(in.getLong());
+            case 4 -> new Finding(readConnection(in, format), PACKET_ID.read(in), readStamp(in, format), BitSet.valueOf(in.getBytes()), BitSet.valueOf(in.getBytes()));
             default ->
                 new InSession(
-                        new Caller(CONNECTION.read(in), in.getVarint(), in.getVarint(), in.getSigned()),
+                        new Caller(readConnection(in, format), in.getVarint(), in.getVarint(), in.getSigned()),
                         readAction(in, format));
         };
     }
@@ -127,7 +150,7 @@ final class SessionCalls {
             case Bind bind -> {
                 writePacket(out.putByte(0), bind.packet());
                 writeWish(out, bind.wish());
-                out.putBoolean(bind.renew());
+                out.putBoolean(bind.renew()).putBytes(bind.readings());
             }
             case Answer answer -> {
                 writePacket(out.putByte(1), answer.packet());
@@ -144,7 +167,7 @@ final class SessionCalls {
 
     private static Action readAction(ByteReader in, Format format) {
         return switch (in.getCount(4)) {
-            case 0 -> new Bind(readPacket(in, format), readWish(in, format), in.getBoolean());
+            case 0 -> new Bind(readPacket(in, format), readWish(in, format), in.getBoolean(), format.addedBytes(in));
             case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean(), format.addedText(in));
             case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
             case 3 -> new Close(in.getVarint(), format.added(in, Close.SAME_EXPIRY));
@@ -165,7 +188,7 @@ final class SessionCalls {
             }
             case Stamped stamped -> {
                 STAMPS.write(out.putByte(1), stamped.stamps());
-                out.putBoolean(stamped.inherited());
+                out.putBoolean(stamped.inherited()).putBoolean(stamped.sameValues());
             }
             case Kept kept -> out.putByte(3).putString(kept.reason());
             case Status status -> out.putByte(2).putVarint(status.ordinal());
@@ -175,7 +198,7 @@ final class SessionCalls {
     private static Reply readReply(ByteReader in) {
         return switch (in.getCount(3)) {
             case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
-            case 1 -> new Stamped(STAMPS.read(in), in.getBoolean());
+            case 1 -> new Stamped(STAMPS.read(in), in.getBoolean(), in.getBoolean());
             case 3 -> new Kept(in.getString());
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };

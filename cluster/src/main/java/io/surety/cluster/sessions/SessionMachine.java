@@ -1,5 +1,7 @@
 package io.surety.cluster.sessions;
 
+import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Retire;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions;
@@ -42,7 +44,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     static final long SWEEP_PERIOD_MS = 20_000;
 
     private final Stamps stamps;
-    private final Map<Long, Session> sessions = new LinkedHashMap<>();
+    private final SessionTable sessions = new SessionTable();
     private long clockMs;
 
     /** For how long the group has run. Neither a stop of the cluster nor a jump of its clock ends a session. */
@@ -84,14 +86,19 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         clockMs = nowMs;
         if (ageMs - sweptAtMs >= SWEEP_PERIOD_MS) {
             sweptAtMs = ageMs;
-            sessions.values().removeIf(session -> session.expire(ageMs));
+            sessions.all().removeIf(session -> session.expire(ageMs));
             weigh();
         }
         List<Reply> replies = new ArrayList<>(steps.size());
         for (Step step : steps) {
             replies.add(
                     switch (step) {
-                        case Open open -> charging(open.connection(), () -> open(open, maxBytes));
+                        case Open open -> {
+                            changeToken(open, maxBytes);
+                            yield charging(open.connection(), () -> open(open, maxBytes));
+                        }
+                        case Finding finding -> charging(finding.connection(), () -> learn(finding));
+                        case Retire(long client) -> retire(new Connection(client, 0, 0));
                         case InSession(Caller caller, Action action) ->
                             charging(caller.connection(), () -> act(caller, action, maxBytes));
                         case TakeTime(Wish wish) -> {
@@ -104,26 +111,65 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     private Reply charging(Connection connection, Supplier<Reply> change) {
-        long before = bytesOf(connection.client());
+        long before = bytesOf(connection);
         Reply reply = change.get();
-        bytes += bytesOf(connection.client()) - before;
+        bytes += bytesOf(connection) - before;
         return reply;
     }
 
-    private long bytesOf(long client) {
-        Session session = sessions.get(client);
+    private long bytesOf(Connection connection) {
+        Session session = sessions.of(connection);
         return session == null ? 0 : session.bytes();
+    }
+
+    /** The other token's session goes on as it was, so no token can cut off or clean another's. */
+    private void changeToken(Open open, long maxBytes) {
+        Connection next = open.connection();
+        Session last = sessions.turnTo(next);
+        if (last != null && sessions.of(next) == null && open.mayResume() && last.isResumable(ageMs) && hasRoomFor(next, maxBytes)) {
+            Session heir = last.copy();
+            heir.setAside = false;
+            heir.connection = new Connection(next.client(), last.connection.nonce(), last.connection.expiryMs(), next.token());
+            sessions.add(heir);
+            bytes += heir.bytes();
+        }
+    }
+
+    List<Inquests.Case> doubts() {
+        List<Inquests.Case> cases = new ArrayList<>();
+        sessions.all().forEach(session -> session.listDoubts(cases));
+        return cases;
+    }
+
+    private Reply learn(Finding finding) {
+        Session session = sessions.of(finding.connection());
+        if (session != null) {
+            session.learn(finding);
+        }
+        return Status.DONE;
+    }
+
+    private Reply retire(Connection nobody) {
+        Session session = sessions.of(nobody);
+        if (session == null) {
+            return Status.DONE;
+        }
+        Opened found = new Opened(session.turn, session.isResumable(ageMs), session.subscriptions, session.packetIds(), ageMs);
+        if (found.resumed() && found.packetIds().isEmpty()) {
+            session.passTo(nobody, ++lastTurn, false, ageMs);
+        }
+        return found;
     }
 
     /** Most clients never need a time. They take no room, unless they may resume, and then only of the first half. */
     private Reply open(Open open, long maxBytes) {
         Connection connection = open.connection();
-        Session session = sessions.get(connection.client());
+        Session session = sessions.of(connection);
         lastTurn++;
         if (session == null) {
             session = new Session(connection, lastTurn, ageMs);
             if (connection.expiryMs() > 0 && bytes < maxBytes / 2) {
-                sessions.put(connection.client(), session);
+                sessions.add(session);
             }
         } else if (!session.connection.equals(connection)) {
             if (yields(open, session)) {
@@ -150,6 +196,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         return packet.earliestMs() != UNKNOWN_CLOCK && packet.earliestMs() < clockMs - Session.FENCE_MS;
     }
 
+    private boolean hasRoomFor(Connection connection, long maxBytes) {
+        return bytes < maxBytes - maxBytes / reserveDivisor(connection);
+    }
+
     /** Sessions that last a day leave room for those that end with their connections. */
     private int reserveDivisor(Connection connection) {
         if (rules == Format.FIRST) {
@@ -162,20 +212,20 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         Connection connection = caller.connection();
         // A connection can outlive a group that lost all its disks.
         lastTurn = Math.max(lastTurn, caller.turn());
-        Session session = sessions.get(connection.client());
+        Session session = sessions.of(connection);
         if (action instanceof Bind bind && outlivedFence(bind.packet())) {
             return Status.SUPERSEDED;
         } else if (session == null) {
             if (!(action instanceof Bind first)) {
                 return Status.DONE;
             }
-            if (bytes >= maxBytes - maxBytes / reserveDivisor(connection)) {
+            if (!hasRoomFor(connection, maxBytes)) {
                 // The rest is for the messages of those that have a session.
                 return Status.FULL;
             }
             session = new Session(connection, caller.turn(), ageMs);
             session.connectedByMs = first.packet().earliestMs();
-            sessions.put(connection.client(), session);
+            sessions.add(session);
         } else if (caller.turn() > session.turn) {
             // It was opened while the client had no session.
             session.passTo(connection, caller.turn(), true, ageMs);
@@ -238,8 +288,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         } else if (overtaken && added != null) {
             return new Stamped(List.of(added), false);
         }
-        session.bind(packet, binding, added, ageMs);
-        return new Stamped(binding.stampsIn(wish.streamId()), !timeless.equals(wish.rows()));
+        boolean inherited = !timeless.equals(wish.rows());
+        // The readings are those of all the wished rows.
+        session.bind(packet, binding, added == null ? null : new Doubt(added, inherited ? new byte[0] : bind.readings()), ageMs);
+        return new Stamped(binding.stampsIn(wish.streamId()), inherited, !inherited || binding.wasReadAs(bind));
     }
 
     /** Only the first attempt can tell that another reading has a row's time. A resend would take that one for its own. */
@@ -250,7 +302,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         if (added == null) {
             return Status.SUPERSEDED;
         }
-        session.renew(caller, bind.packet(), added);
+        session.renew(caller, bind.packet(), new Doubt(added, bind.readings()));
         return new Stamped(List.of(added), false);
     }
 
@@ -260,7 +312,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     private void weigh() {
-        bytes = sessions.values().stream().mapToLong(Session::bytes).sum();
+        bytes = sessions.all().stream().mapToLong(Session::bytes).sum();
     }
 
     @Override
@@ -268,7 +320,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         ByteWriter out = new ByteWriter().putByte(Format.CURRENT.version);
         stamps.write(
                 out.putSigned(clockMs).putSigned(ageMs).putSigned(sweptAtMs).putVarint(lastTurn));
-        sessions(Format.CURRENT).write(out, List.copyOf(sessions.values()));
+        sessions(Format.CURRENT).write(out, List.copyOf(sessions.all()));
         return CompletableFuture.completedFuture(out.finish());
     }
 
@@ -281,8 +333,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         sweptAtMs = in.getSigned();
         lastTurn = in.getVarint();
         stamps.read(in);
-        sessions.clear();
-        sessions(format).read(in).forEach(session -> sessions.put(session.connection.client(), session));
+        sessions.all().clear();
+        sessions(format).read(in).forEach(sessions::add);
         weigh();
     }
 

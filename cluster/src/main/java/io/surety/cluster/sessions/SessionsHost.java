@@ -19,13 +19,16 @@ public final class SessionsHost extends SideHost {
     /** All the groups that a node hosts may take one part in this many of its budget, which is half its heap or more. */
     private static final int HEAP_PARTS = 8;
 
+    private static final long INQUEST_PERIOD_MS = 3_000;
+
     private final HeapBudget heap;
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
+    private CompletableFuture<List<Reply>> inquest = CompletableFuture.completedFuture(List.of());
     private long chargedBytes;
 
     /** Called on the main loop. */
-    public SessionsHost(NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew) {
+    public SessionsHost(NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew, Inquests inquests) {
         super(services, entry);
         heap = links.platform().heap();
         machine = new SessionMachine(all.indexOf(entry), all.size());
@@ -38,6 +41,18 @@ public final class SessionsHost extends SideHost {
             return propose(requireClusterTimeMs(), steps);
         });
         repeatUntilDeleted(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
+        repeatUntilDeleted(INQUEST_PERIOD_MS, () -> settleDoubts(inquests));
+    }
+
+    private void settleDoubts(Inquests inquests) {
+        long nowMs = links.clock().nowMs();
+        List<Inquests.Case> cases = group.leads() && nowMs != ClusterClock.UNKNOWN && inquest.isDone() ? machine.doubts() : List.of();
+        if (!cases.isEmpty()) {
+            inquest = Async.then(
+                    loop,
+                    Async.call(links.platform().mainLoop(), () -> inquests.hold(cases, nowMs)),
+                    findings -> findings.isEmpty() ? CompletableFuture.completedFuture(List.of()) : propose(requireClusterTimeMs(), findings));
+        }
     }
 
     /** There is a group for each node at most, so a node hosts about as many as each has replicas. */

@@ -1,5 +1,6 @@
 package io.surety.server.mqtt;
 
+import io.surety.api.MqttSessions.Retire;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.surety.api.MqttSessions;
@@ -45,7 +46,6 @@ final class ClientSession {
     private final Publisher publisher;
     private final Device device;
     private final EventLoop loop;
-    private final Connection connection;
     private final Arrival connected;
 
     /** The ids that may stand for a message in the session, each with its number on this connection, or 0. */
@@ -53,6 +53,11 @@ final class ClientSession {
 
     /** Complete once the session is open, or is not to be for now, and all that waited for that has gone on in order. */
     private CompletableFuture<?> ready = CompletableFuture.completedFuture(null);
+
+    private Connection connection;
+
+    /** The session that 0.3.0 kept for it, if that was resumable and has been retired. */
+    private @Nullable Opened retired;
 
     private @Nullable Opened opened;
     private @Nullable Future<?> touching;
@@ -69,8 +74,10 @@ final class ClientSession {
         this.device = device;
         connected = Arrival.now(publisher.gateway);
         loop = device.channel.eventLoop();
-        connection =
-                new Connection(device.name.digest(), ThreadLocalRandom.current().nextLong(), device.sessionExpiryMs);
+        long nonce = ThreadLocalRandom.current().nextLong();
+        connection = device.name.tokenHolder().isEmpty()
+                ? new Connection(device.name.digest(), nonce, device.sessionExpiryMs)
+                : new Connection(device.name.digestWith(device.role), nonce, device.sessionExpiryMs, device.name.digest());
     }
 
     /**
@@ -110,12 +117,32 @@ final class ClientSession {
                 .thenComposeAsync(used -> used && device.isConnected() ? open(!device.cleanStart) : done(), loop);
     }
 
+    /** A session of 0.3.0 lies in another group, and is used until it has no messages. */
     private CompletableFuture<Reply> open(boolean mayResume) {
+        if (connection.token() == 0) {
+            return openByName(mayResume);
+        }
+        long oldName = connection.token();
+        return publisher.sessions.take(oldName, new Retire(oldName), loop).thenCompose(reply -> {
+            if (reply instanceof Opened old && old.resumed()) {
+                if (old.packetIds().isEmpty()) {
+                    retired = old;
+                } else {
+                    connection = new Connection(oldName, connection.nonce(), connection.expiryMs());
+                }
+            }
+            return openByName(mayResume);
+        });
+    }
+
+    private CompletableFuture<Reply> openByName(boolean mayResume) {
         publisher.endings.hurry(connection.client(), loop);
         return take(opening(mayResume)).thenApply(reply -> {
             shutOut = Status.SUPERSEDED.equals(reply);
             if (reply instanceof Opened session) {
-                opened = session;
+                opened = retired != null && mayResume
+                        ? new Opened(session.turn(), true, retired.subscriptions(), session.packetIds(), session.ageMs())
+                        : session;
                 if (!device.awaitsWelcome()) {
                     unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(connected.waitedNs());
                 }
@@ -157,12 +184,12 @@ final class ClientSession {
     }
 
     /** Makes one attempt. */
-    CompletableFuture<Reply> bind(Publication publication, Wish wish, boolean renew) {
+    CompletableFuture<Reply> bind(Publication publication, Wish wish, boolean renew, Supplier<byte[]> readings) {
         if (publication.packetId == 0) {
             return take(new TakeTime(wish));
         }
         numbersById.merge(publication.packetId, publication.number, Math::max);
-        Bind bind = new Bind(publication.enter(), wish, renew);
+        Bind bind = new Bind(publication.enter(), wish, renew, connection.expiryMs() > 0 ? readings.get() : new byte[0]);
         if (opened == null && ready.isDone()) {
             ready = open(false);
         }

@@ -24,6 +24,11 @@ final class Devices {
         long digest() {
             return Digests.of(id, tokenHolder.getBytes(StandardCharsets.UTF_8));
         }
+
+        /** The same for all tokens of a role. */
+        long digestWith(Role role) {
+            return new Name(id, role.name()).digest();
+        }
     }
 
     private final Map<Name, Device> byName = new ConcurrentHashMap<>();

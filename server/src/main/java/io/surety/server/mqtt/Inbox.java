@@ -145,12 +145,10 @@ final class Inbox {
         long envelope = envelopes[slot(number)];
         MqttQoS qos = Envelope.qos(envelope);
         MemoryBudget.Lease lease = port.budget.lease();
-        int packetId = Envelope.packetId(envelope);
         Publication publication = new Publication(
                 new Message(topic, payload, Envelope.packetBytes(envelope)),
-                packetId,
+                envelope,
                 number,
-                packetId != 0 && Envelope.repeated(envelope),
                 arrival.streams().clusterTimeBeforePauseMs());
         publication.holdsId = session.holdsIdOf(envelope, topic);
         Unanswered first = Envelope.mayRepeat(envelope) ? firstSendOf(publication) : null;

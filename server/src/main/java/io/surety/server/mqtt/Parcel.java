@@ -67,6 +67,12 @@ final class Parcel {
     /** Whether an earlier visit may have saved the rows under their present stamp. */
     private boolean leftInDoubt;
 
+    /** Whether it would have saved these very values, so that a conflict is with another's reading. */
+    private boolean sameValues = true;
+
+    /** The rows of the message that the session knows to be saved, though their partition may not. */
+    private final BitSet knownSaved = new BitSet(0);
+
     private @Nullable Refusal refusal;
 
     Parcel(Publisher publisher, StreamsView.Stream stream, MessageRows rows, long arrivalMs) {
@@ -139,6 +145,18 @@ final class Parcel {
         BitSet rows = new BitSet(0);
         Arrays.stream(timeless()).map(this::messageRowOf).forEach(rows::set);
         return new Wish(stream.id(), rows, timelessKeys(), timeMs);
+    }
+
+    private byte[] encodeTimeless() {
+        ReadingBatch copy = Objects.requireNonNull(open).readings().select(timeless());
+        Arrays.fill(copy.longs(copy.schema().timeColumn()), 0);
+        return copy.encode();
+    }
+
+    private void noteEarlierSends(Stamped times) {
+        leftInDoubt = times.inherited();
+        sameValues = times.sameValues();
+        times.stamps().stream().filter(Stamp::saved).forEach(stamp -> knownSaved.or(stamp.rows()));
     }
 
     private List<Integer> timelessKeys() {
@@ -254,7 +272,7 @@ final class Parcel {
         @Override
         public CompletableFuture<Boolean> stampBy(long latestMs) {
             return visit.session()
-                    .bind(visit.publication(), wish(wantedMs()).noLaterThan(latestMs), false)
+                    .bind(visit.publication(), wish(wantedMs()).noLaterThan(latestMs), false, Parcel.this::encodeTimeless)
                     .handle((reply, thrown) -> {
                         if (reply instanceof Stamped times && !times.inherited()) {
                             take(times);
@@ -339,15 +357,14 @@ final class Parcel {
             BitSet missed = new BitSet(0);
             BitSet refused = new BitSet(0);
             // Under a manual clock there is no other time to give.
-            BitSet takenByOthers = !attemptAtLarge
-                            && !leftInDoubt
-                            && stamped()
-                            && stream.definition().wallClock()
-                    ? takenByOthers(chunk, verdicts)
+            BitSet takenByOthers = sameValues && stamped() && stream.definition().wallClock()
+                    ? takenByOthers(chunk, verdicts, !attemptAtLarge && !leftInDoubt)
                     : new BitSet(0);
             for (Verdicts.Run run : verdicts.runs()) {
                 for (int row = run.first(); row <= run.last(); row++) {
-                    if ((missedItsSecond(run) || takenByOthers.get(row)) && needTime.get(messageRows[row])) {
+                    if (knownSaved.get(messageRows[row])) {
+                        settled.add(messageRows[row], Verdict.DUPLICATE, "");
+                    } else if ((missedItsSecond(run) || takenByOthers.get(row)) && needTime.get(messageRows[row])) {
                         missed.set(row);
                     } else {
                         settled.add(messageRows[row], run.verdict(), run.detail());
@@ -383,13 +400,13 @@ final class Parcel {
         }
 
         /** The rows whose identity was taken, other than by a row of their own message. */
-        private static BitSet takenByOthers(Chunk chunk, Verdicts verdicts) {
+        private static BitSet takenByOthers(Chunk chunk, Verdicts verdicts, boolean firstAttempt) {
             BitSet taken = new BitSet(0);
             for (Verdicts.Run run : verdicts.runs()) {
                 taken.set(
                         run.first(),
                         run.last() + 1,
-                        run.verdict() == Verdict.DUPLICATE || run.verdict() == Verdict.CONFLICT);
+                        (firstAttempt && run.verdict() == Verdict.DUPLICATE) || run.verdict() == Verdict.CONFLICT);
             }
             if (taken.isEmpty()) {
                 return taken;
@@ -428,7 +445,7 @@ final class Parcel {
                 return;
             }
             var _ = visit.session()
-                    .bind(visit.publication(), wish(timeMs), bound)
+                    .bind(visit.publication(), wish(timeMs), bound, Parcel.this::encodeTimeless)
                     .whenComplete((reply, thrown) -> {
                         if (reply instanceof Stamped times) {
                             sendWith(times);
@@ -447,12 +464,12 @@ final class Parcel {
                 rows.set(messageRowOf(reading), timesMs[reading] == timesMs[0]);
             }
             var _ = visit.session()
-                    .bind(visit.publication(), new Wish(stream.id(), rows, List.of(), timesMs[0]), false)
+                    .bind(visit.publication(), new Wish(stream.id(), rows, List.of(), timesMs[0]), false, () -> new byte[0])
                     .whenComplete((reply, thrown) -> {
                         if (reply instanceof Stamped times) {
                             times.stamps().forEach(Parcel.this::replaceOwnTime);
                             bound = stamped();
-                            leftInDoubt = times.inherited();
+                            noteEarlierSends(times);
                             send();
                         } else if (Status.FULL.equals(reply)) {
                             send();
@@ -484,7 +501,7 @@ final class Parcel {
         private void take(Stamped times) {
             times.stamps().forEach(stamp -> setTime(stamp.rows(), stamp.timeMs()));
             bound = true;
-            leftInDoubt = times.inherited();
+            noteEarlierSends(times);
             arrivalMs = StreamsView.UNKNOWN_CLOCK;
         }
 

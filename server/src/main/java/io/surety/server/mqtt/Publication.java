@@ -28,14 +28,16 @@ final class Publication {
     final TimeTried tried = new TimeTried();
 
     private final long earliestMs;
+    private final boolean qos1;
     private @Nullable Packet packet;
 
-    Publication(Message message, int packetId, long number, boolean repeated, long earliestMs) {
+    Publication(Message message, long envelope, long number, long earliestMs) {
         this.earliestMs = earliestMs;
         this.message = message;
-        this.packetId = packetId;
+        this.packetId = Envelope.packetId(envelope);
         this.number = number;
-        this.repeated = repeated;
+        this.repeated = packetId != 0 && Envelope.repeated(envelope);
+        this.qos1 = Envelope.qosOf(envelope) == 1;
     }
 
     boolean repeats(Publication earlier) {
@@ -45,7 +47,7 @@ final class Publication {
     /** As it is to be known to the session. */
     Packet enter() {
         if (packet == null) {
-            packet = new Packet(packetId, number, message.digest(), repeated, earliestMs);
+            packet = new Packet(packetId, number, message.digest(), repeated, earliestMs, qos1);
         }
         return packet;
     }

@@ -26,6 +26,9 @@ final class SessionGroups {
     /** Of steps and their keys together. */
     private static final int MAX_BATCH = 4096;
 
+    /** So many bytes of readings count as one more. */
+    private static final int READING_BYTES_A_KEY = 128;
+
     /** For each group. Most belong to a message in hand, but the last steps of connections that have closed do not. */
     private static final int MAX_WAITING = 1 << 16;
 
@@ -67,7 +70,7 @@ final class SessionGroups {
     private static int keysIn(Step step) {
         return switch (step) {
             case TakeTime take -> take.wish().keys().size();
-            case InSession(Caller _, Bind bind) -> bind.wish().keys().size();
+            case InSession(Caller _, Bind bind) -> bind.wish().keys().size() + bind.readings().length / READING_BYTES_A_KEY;
             default -> 0;
         };
     }

@@ -1,0 +1,131 @@
+package io.surety.server;
+
+import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Step;
+import io.surety.client.Credentials;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.access.ClusterSecrets;
+import io.surety.server.access.NodeSecrets;
+import io.surety.server.access.Role;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A meter of equal pulses, all with one packet id, that connects with various tokens. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MqttTokensTest {
+    private static final String HOST = "127.0.0.1";
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final List<MqttClient> clients = new ArrayList<>();
+    private SSLContext tls;
+    private Server server;
+
+    @BeforeEach
+    void start(@TempDir Path directory) throws IOException {
+        gateway.mapBy("{topic: meter, csv: [home, load], time: arrival}");
+        gateway.horizonMs = 17_000;
+        gateway.sessions.regroup(3);
+        ClusterSecrets secrets = new ClusterSecrets(directory.resolve("secrets"));
+        Path own = secrets.provide(HOST);
+        var access = NodeSecrets.read(own).clients();
+        Files.writeString(
+                own.resolve("tokens.sha256"),
+                "ingest %s\ningest %s\nadmin %s\n".formatted(access.holderOf("old"), access.holderOf("new"), access.holderOf("admin")));
+        server = Server.start(gateway, NodeSecrets.read(own).clients(), HOST, 0, 0, 0);
+        tls = Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.INGEST)).tls().orElseThrow();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (MqttClient client : clients) {
+            client.close();
+        }
+        server.close();
+    }
+
+    private MqttClient connect(String token, boolean clean, boolean expectsSession) throws IOException {
+        MqttClient client = new MqttClient(tls.getSocketFactory().createSocket(HOST, server.mqttPort()));
+        clients.add(client);
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_3_1_1)
+                .clientId("meter")
+                .cleanSession(clean)
+                .username("meter")
+                .password(token.getBytes(UTF_8))
+                .build());
+        assertThat(((MqttConnAckMessage) client.read()).variableHeader().isSessionPresent()).isEqualTo(expectsSession);
+        return client;
+    }
+
+    private MqttClient pulse(MqttClient client, int countedAfterwards) throws IOException {
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).hasSize(countedAfterwards);
+        return client;
+    }
+
+    private static void release(MqttClient client) throws IOException {
+        client.sendHex("62020001");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+    }
+
+    @Test
+    void aResendUnderANewTokenCountsOnce() throws IOException {
+        pulse(connect("old", false, false), 1);
+        release(pulse(connect("new", false, true), 1));
+        pulse(connect("new", false, true), 2);
+    }
+
+    @Test
+    void noOtherTokenCutsOffOrCleansASession() throws IOException {
+        MqttClient first = pulse(connect("old", false, false), 1);
+        release(connect("admin", false, false));
+        release(connect("new", false, true));
+        connect("new", true, false);
+        pulse(first, 1);
+        pulse(connect("old", false, true), 1);
+    }
+
+    @Test
+    void aDeviceThatStartsCleanWithItsNewTokenInheritsNothing() throws IOException {
+        pulse(connect("old", false, false), 1);
+        connect("new", true, false);
+        pulse(connect("new", false, false), 2);
+    }
+
+    @Test
+    void aSessionThatWasNamedAfterItsTokenIsUsedUntilItIsEmpty() throws IOException {
+        pulse(connect("old", false, false), 1);
+        gateway.sessions.regroup(3);
+        for (Step step : List.copyOf(gateway.sessions.taken)) {
+            if (step instanceof InSession(Caller caller, var action)) {
+                Connection named = new Connection(caller.connection().token(), 1, caller.connection().expiryMs());
+                Step stored = new InSession(new Caller(named, caller.turn(), caller.sequence()), action);
+                gateway.sessions.take(Math.floorMod(named.client(), 3), List.of(stored)).join();
+            }
+        }
+        release(pulse(connect("old", false, true), 1));
+        pulse(connect("old", false, true), 2);
+        pulse(connect("new", false, true), 2);
+    }
+}
