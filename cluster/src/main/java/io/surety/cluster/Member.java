@@ -1,6 +1,5 @@
 package io.surety.cluster;
 
-import io.surety.cluster.sessions.Inquests;
 import io.surety.api.ClusterStatus;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
@@ -15,6 +14,7 @@ import io.surety.cluster.root.Roots;
 import io.surety.cluster.services.FanIn;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionHeap;
+import io.surety.cluster.sessions.Inquests;
 import io.surety.cluster.tree.CombiningTree;
 import io.surety.control.NodeReport;
 import io.surety.control.catalog.ClusterMap;
@@ -97,7 +97,8 @@ final class Member {
                 new Guards(platform),
                 new Lacks());
         this.requests = new ClientRequests(services);
-        this.replicas = new Replicas(services, new Inquests(services, (stream, batch) -> requests.ingest(stream, 0, batch, null)));
+        this.replicas = new Replicas(
+                services, new Inquests(services, (stream, batch) -> requests.ingest(stream, 0, batch, null)));
         this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);

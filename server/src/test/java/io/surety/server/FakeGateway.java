@@ -1,6 +1,5 @@
 package io.surety.server;
 
-import io.surety.sql.ManifestCompiler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -37,6 +36,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TopicMapping;
+import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;

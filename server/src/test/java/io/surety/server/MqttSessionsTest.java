@@ -1,6 +1,5 @@
 package io.surety.server;
 
-import java.util.BitSet;
 import static io.netty.handler.codec.mqtt.MqttQoS.AT_LEAST_ONCE;
 import static io.netty.handler.codec.mqtt.MqttQoS.AT_MOST_ONCE;
 import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
@@ -19,11 +18,10 @@ import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
-import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
-import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -51,7 +49,8 @@ class MqttSessionsTest {
 
     @BeforeEach
     void start() {
-        gateway.mapBy("{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}");
+        gateway.mapBy(
+                "{topic: timed, csv: [ts, home, load]}, {topic: meter, csv: [home, load], time: arrival}, {topic: json}");
         gateway.horizonMs = 17_000;
     }
 
@@ -504,12 +503,14 @@ class MqttSessionsTest {
         leaveBeforeTheVerdict();
         // As the group's leader finds once the second has closed.
         BitSet row = BitSet.valueOf(new long[] {1});
-        sessions.take(0, List.of(new MqttSessions.Finding(
-                        ((MqttSessions.Open) sessions.taken.element()).connection(),
-                        1,
-                        new MqttSessions.Stamp(7, row, 7_000),
-                        firstWasSaved ? row : new BitSet(),
-                        firstWasSaved ? new BitSet() : row)))
+        sessions.take(
+                        0,
+                        List.of(new MqttSessions.Finding(
+                                ((MqttSessions.Open) sessions.taken.element()).connection(),
+                                1,
+                                new MqttSessions.Stamp(7, row, 7_000),
+                                firstWasSaved ? row : new BitSet(),
+                                firstWasSaved ? new BitSet() : row)))
                 .join();
         gateway.horizonMs = 30_000;
         gateway.closedBeforeMs = 15_000;

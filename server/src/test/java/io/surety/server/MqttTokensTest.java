@@ -13,11 +13,9 @@ import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Step;
 import io.surety.client.Credentials;
-import io.surety.query.manifest.Manifest;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.NodeSecrets;
 import io.surety.server.access.Role;
-import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,9 +48,12 @@ class MqttTokensTest {
         var access = NodeSecrets.read(own).clients();
         Files.writeString(
                 own.resolve("tokens.sha256"),
-                "ingest %s\ningest %s\nadmin %s\n".formatted(access.holderOf("old"), access.holderOf("new"), access.holderOf("admin")));
+                "ingest %s\ningest %s\nadmin %s\n"
+                        .formatted(access.holderOf("old"), access.holderOf("new"), access.holderOf("admin")));
         server = Server.start(gateway, NodeSecrets.read(own).clients(), HOST, 0, 0, 0);
-        tls = Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.INGEST)).tls().orElseThrow();
+        tls = Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.INGEST))
+                .tls()
+                .orElseThrow();
     }
 
     @AfterEach
@@ -73,7 +74,8 @@ class MqttTokensTest {
                 .username("meter")
                 .password(token.getBytes(UTF_8))
                 .build());
-        assertThat(((MqttConnAckMessage) client.read()).variableHeader().isSessionPresent()).isEqualTo(expectsSession);
+        assertThat(((MqttConnAckMessage) client.read()).variableHeader().isSessionPresent())
+                .isEqualTo(expectsSession);
         return client;
     }
 
@@ -119,9 +121,12 @@ class MqttTokensTest {
         gateway.sessions.regroup(3);
         for (Step step : List.copyOf(gateway.sessions.taken)) {
             if (step instanceof InSession(Caller caller, var action)) {
-                Connection named = new Connection(caller.connection().token(), 1, caller.connection().expiryMs());
+                Connection named = new Connection(
+                        caller.connection().token(), 1, caller.connection().expiryMs());
                 Step stored = new InSession(new Caller(named, caller.turn(), caller.sequence()), action);
-                gateway.sessions.take(Math.floorMod(named.client(), 3), List.of(stored)).join();
+                gateway.sessions
+                        .take(Math.floorMod(named.client(), 3), List.of(stored))
+                        .join();
             }
         }
         release(pulse(connect("old", false, true), 1));

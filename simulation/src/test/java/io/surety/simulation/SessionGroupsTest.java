@@ -1,15 +1,5 @@
 package io.surety.simulation;
 
-import io.surety.sql.ManifestCompiler;
-import io.surety.query.manifest.Manifest;
-import io.surety.protocol.Verdicts;
-import io.surety.protocol.SuretyException;
-import io.surety.protocol.StreamRoute;
-import io.surety.protocol.ReadingBatch;
-import io.surety.protocol.ErrorCode;
-import io.surety.platform.sim.Simulation;
-import java.util.function.IntFunction;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
@@ -26,9 +16,16 @@ import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
 import io.surety.api.Redundancy;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** The times that MQTT sessions have given outlive their nodes. */
@@ -167,7 +164,8 @@ class SessionGroupsTest {
     @Test
     void theyLearnWhatBecameOfAnUnansweredMessageBeforeItsPartitionsForget() {
         Simulation simulation = cluster.simulation();
-        simulation.await(cluster.gateway(0).apply(ManifestCompiler.compile("""
+        simulation.await(cluster.gateway(0)
+                .apply(ManifestCompiler.compile("""
                 streams:
                   s: {columns: {ts: TIMESTAMP, id: BIGINT, w: BIGINT}, time: ts, key: [id], lateness: 5s, remember: 20s, partitions: 3}
                 """, new Manifest(List.of(), List.of())), false));

@@ -1,6 +1,5 @@
 package io.surety.cluster.hosting;
 
-import io.surety.cluster.sessions.Inquests;
 import io.surety.cluster.combine.Combiners;
 import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.partition.PartitionHost;
@@ -8,6 +7,7 @@ import io.surety.cluster.range.RangeHost;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.SideHost;
+import io.surety.cluster.sessions.Inquests;
 import io.surety.cluster.sessions.SessionsHost;
 import io.surety.consensus.GroupSpec;
 import io.surety.control.catalog.ClusterMap;

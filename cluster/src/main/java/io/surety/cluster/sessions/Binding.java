@@ -1,17 +1,17 @@
 package io.surety.cluster.sessions;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
 import io.surety.api.MqttSessions.Bind;
-import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The message that a packet id stands for, and the times of its rows. */
 final class Binding {
@@ -134,7 +134,9 @@ final class Binding {
     long bytes() {
         return BYTES
                 + 2L * keptFor.length()
- + doubts.stream().mapToLong(doubt -> DOUBT_BYTES + (long) doubt.readings().length).sum()
+                + doubts.stream()
+                        .mapToLong(doubt -> DOUBT_BYTES + (long) doubt.readings().length)
+                        .sum()
                 + stamps.stream()
                         .mapToLong(stamp -> STAMP_BYTES + (long) stamp.rows().length() / Byte.SIZE)
                         .sum();
@@ -165,7 +167,9 @@ final class Binding {
         binding.orphaned = in.getBoolean();
         binding.stamps = List.copyOf(SessionCalls.stamps(format).read(in));
         binding.keptFor = format.addedText(in);
-        binding.doubts = format == Format.FIRST ? List.of() : List.copyOf(Doubt.CODEC.list().read(in));
+        binding.doubts = format == Format.FIRST
+                ? List.of()
+                : List.copyOf(Doubt.CODEC.list().read(in));
         return binding;
     }
 }

@@ -77,7 +77,9 @@ public final class Inquests {
 
     private static List<Step> findings(List<Case> asked, Verdicts verdicts) {
         BitSet absent = new BitSet();
-        verdicts.runs().forEach(run -> absent.set(run.first(), run.last() + 1, run.verdict() == Verdict.LATE && !run.forgotten()));
+        verdicts.runs()
+                .forEach(run ->
+                        absent.set(run.first(), run.last() + 1, run.verdict() == Verdict.LATE && !run.forgotten()));
         List<Step> findings = new ArrayList<>();
         int reading = 0;
         for (Case each : asked) {

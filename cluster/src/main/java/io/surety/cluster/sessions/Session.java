@@ -1,14 +1,13 @@
 package io.surety.cluster.sessions;
 
-import io.surety.api.MqttSessions.Finding;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
-import io.surety.api.MqttSessions.Stamp;
 import io.surety.cluster.sessions.Binding.Answered;
 import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
@@ -135,7 +134,8 @@ final class Session {
         boolean sameConnection = binding.nonce == connection.nonce();
         // Some clients set no DUP flag. At QoS 2 the id is enough in a resumed session, and until its PUBREL.
         boolean unreleased = rules != Format.FIRST && binding.answered == Answered.HOLDING_THE_ID;
-        boolean mayBeResend = packet.repeated() || (!packet.qos1() && (sameConnection ? unreleased : !binding.orphaned));
+        boolean mayBeResend =
+                packet.repeated() || (!packet.qos1() && (sameConnection ? unreleased : !binding.orphaned));
         if (!mayBeResend || binding.digest != packet.digest()) {
             return Match.NEW;
         } else if (binding.answered != Answered.FREEING_THE_ID) {
@@ -196,7 +196,8 @@ final class Session {
     }
 
     void listDoubts(List<Inquests.Case> cases) {
-        bindings.forEach((packetId, binding) -> binding.doubts.forEach(doubt -> cases.add(new Inquests.Case(connection, packetId, doubt))));
+        bindings.forEach((packetId, binding) ->
+                binding.doubts.forEach(doubt -> cases.add(new Inquests.Case(connection, packetId, doubt))));
     }
 
     void learn(Finding finding) {

@@ -1,7 +1,5 @@
 package io.surety.cluster.sessions;
 
-import io.surety.api.MqttSessions.Finding;
-import io.surety.api.MqttSessions.Retire;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions.Action;
@@ -10,6 +8,7 @@ import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Kept;
 import io.surety.api.MqttSessions.Open;
@@ -17,6 +16,7 @@ import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -100,7 +100,12 @@ final class SessionCalls {
 
     private static Packet readPacket(ByteReader in, Format format) {
         return new Packet(
-                PACKET_ID.read(in), in.getVarint(), in.getLong(), in.getBoolean(), format.added(in, UNKNOWN_CLOCK), format.addedFlag(in));
+                PACKET_ID.read(in),
+                in.getVarint(),
+                in.getLong(),
+                in.getBoolean(),
+                format.added(in, UNKNOWN_CLOCK),
+                format.addedFlag(in));
     }
 
     private static void writeStep(ByteWriter out, Step step) {
@@ -113,7 +118,8 @@ final class SessionCalls {
             case Finding finding -> {
                 writeConnection(out.putByte(4), finding.connection());
                 writeStamp(out.putVarint(finding.packetId()), finding.stamp());
-                out.putBytes(finding.saved().toByteArray()).putBytes(finding.missed().toByteArray());
+                out.putBytes(finding.saved().toByteArray())
+                        .putBytes(finding.missed().toByteArray());
             }
             case TakeTime take -> writeWish(out.putByte(1), take.wish());
             case InSession(Caller caller, Action action) -> {
@@ -137,7 +143,13 @@ final class SessionCalls {
                         format.added(in, UNKNOWN_CLOCK));
             case 1 -> new TakeTime(readWish(in, format));
             case 3 -> new Retire(in.getLong());
-            case 4 -> new Finding(readConnection(in, format), PACKET_ID.read(in), readStamp(in, format), BitSet.valueOf(in.getBytes()), BitSet.valueOf(in.getBytes()));
+            case 4 ->
+                new Finding(
+                        readConnection(in, format),
+                        PACKET_ID.read(in),
+                        readStamp(in, format),
+                        BitSet.valueOf(in.getBytes()),
+                        BitSet.valueOf(in.getBytes()));
             default ->
                 new InSession(
                         new Caller(readConnection(in, format), in.getVarint(), in.getVarint(), in.getSigned()),

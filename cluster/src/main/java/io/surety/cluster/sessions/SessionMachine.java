@@ -1,7 +1,5 @@
 package io.surety.cluster.sessions;
 
-import io.surety.api.MqttSessions.Finding;
-import io.surety.api.MqttSessions.Retire;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions;
@@ -11,12 +9,14 @@ import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -30,9 +30,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -126,10 +124,15 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     private void changeToken(Open open, long maxBytes) {
         Connection next = open.connection();
         Session last = sessions.turnTo(next);
-        if (last != null && sessions.of(next) == null && open.mayResume() && last.isResumable(ageMs) && hasRoomFor(next, maxBytes)) {
+        if (last != null
+                && sessions.of(next) == null
+                && open.mayResume()
+                && last.isResumable(ageMs)
+                && hasRoomFor(next, maxBytes)) {
             Session heir = last.copy();
             heir.setAside = false;
-            heir.connection = new Connection(next.client(), last.connection.nonce(), last.connection.expiryMs(), next.token());
+            heir.connection =
+                    new Connection(next.client(), last.connection.nonce(), last.connection.expiryMs(), next.token());
             sessions.add(heir);
             bytes += heir.bytes();
         }
@@ -154,7 +157,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         if (session == null) {
             return Status.DONE;
         }
-        Opened found = new Opened(session.turn, session.isResumable(ageMs), session.subscriptions, session.packetIds(), ageMs);
+        Opened found =
+                new Opened(session.turn, session.isResumable(ageMs), session.subscriptions, session.packetIds(), ageMs);
         if (found.resumed() && found.packetIds().isEmpty()) {
             session.passTo(nobody, ++lastTurn, false, ageMs);
         }
@@ -290,7 +294,11 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         }
         boolean inherited = !timeless.equals(wish.rows());
         // The readings are those of all the wished rows.
-        session.bind(packet, binding, added == null ? null : new Doubt(added, inherited ? new byte[0] : bind.readings()), ageMs);
+        session.bind(
+                packet,
+                binding,
+                added == null ? null : new Doubt(added, inherited ? new byte[0] : bind.readings()),
+                ageMs);
         return new Stamped(binding.stampsIn(wish.streamId()), inherited, !inherited || binding.wasReadAs(bind));
     }
 

@@ -28,7 +28,8 @@ public final class SessionsHost extends SideHost {
     private long chargedBytes;
 
     /** Called on the main loop. */
-    public SessionsHost(NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew, Inquests inquests) {
+    public SessionsHost(
+            NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew, Inquests inquests) {
         super(services, entry);
         heap = links.platform().heap();
         machine = new SessionMachine(all.indexOf(entry), all.size());
@@ -46,12 +47,15 @@ public final class SessionsHost extends SideHost {
 
     private void settleDoubts(Inquests inquests) {
         long nowMs = links.clock().nowMs();
-        List<Inquests.Case> cases = group.leads() && nowMs != ClusterClock.UNKNOWN && inquest.isDone() ? machine.doubts() : List.of();
+        List<Inquests.Case> cases =
+                group.leads() && nowMs != ClusterClock.UNKNOWN && inquest.isDone() ? machine.doubts() : List.of();
         if (!cases.isEmpty()) {
             inquest = Async.then(
                     loop,
                     Async.call(links.platform().mainLoop(), () -> inquests.hold(cases, nowMs)),
-                    findings -> findings.isEmpty() ? CompletableFuture.completedFuture(List.of()) : propose(requireClusterTimeMs(), findings));
+                    findings -> findings.isEmpty()
+                            ? CompletableFuture.completedFuture(List.of())
+                            : propose(requireClusterTimeMs(), findings));
         }
     }
 

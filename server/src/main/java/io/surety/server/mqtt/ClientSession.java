@@ -1,6 +1,5 @@
 package io.surety.server.mqtt;
 
-import io.surety.api.MqttSessions.Retire;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.surety.api.MqttSessions;
@@ -16,6 +15,7 @@ import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
@@ -77,7 +77,8 @@ final class ClientSession {
         long nonce = ThreadLocalRandom.current().nextLong();
         connection = device.name.tokenHolder().isEmpty()
                 ? new Connection(device.name.digest(), nonce, device.sessionExpiryMs)
-                : new Connection(device.name.digestWith(device.role), nonce, device.sessionExpiryMs, device.name.digest());
+                : new Connection(
+                        device.name.digestWith(device.role), nonce, device.sessionExpiryMs, device.name.digest());
     }
 
     /**
@@ -141,7 +142,8 @@ final class ClientSession {
             shutOut = Status.SUPERSEDED.equals(reply);
             if (reply instanceof Opened session) {
                 opened = retired != null && mayResume
-                        ? new Opened(session.turn(), true, retired.subscriptions(), session.packetIds(), session.ageMs())
+                        ? new Opened(
+                                session.turn(), true, retired.subscriptions(), session.packetIds(), session.ageMs())
                         : session;
                 if (!device.awaitsWelcome()) {
                     unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(connected.waitedNs());
@@ -189,7 +191,8 @@ final class ClientSession {
             return take(new TakeTime(wish));
         }
         numbersById.merge(publication.packetId, publication.number, Math::max);
-        Bind bind = new Bind(publication.enter(), wish, renew, connection.expiryMs() > 0 ? readings.get() : new byte[0]);
+        Bind bind =
+                new Bind(publication.enter(), wish, renew, connection.expiryMs() > 0 ? readings.get() : new byte[0]);
         if (opened == null && ready.isDone()) {
             ready = open(false);
         }

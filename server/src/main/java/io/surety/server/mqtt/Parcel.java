@@ -272,7 +272,11 @@ final class Parcel {
         @Override
         public CompletableFuture<Boolean> stampBy(long latestMs) {
             return visit.session()
-                    .bind(visit.publication(), wish(wantedMs()).noLaterThan(latestMs), false, Parcel.this::encodeTimeless)
+                    .bind(
+                            visit.publication(),
+                            wish(wantedMs()).noLaterThan(latestMs),
+                            false,
+                            Parcel.this::encodeTimeless)
                     .handle((reply, thrown) -> {
                         if (reply instanceof Stamped times && !times.inherited()) {
                             take(times);
@@ -357,9 +361,10 @@ final class Parcel {
             BitSet missed = new BitSet(0);
             BitSet refused = new BitSet(0);
             // Under a manual clock there is no other time to give.
-            BitSet takenByOthers = sameValues && stamped() && stream.definition().wallClock()
-                    ? takenByOthers(chunk, verdicts, !attemptAtLarge && !leftInDoubt)
-                    : new BitSet(0);
+            BitSet takenByOthers =
+                    sameValues && stamped() && stream.definition().wallClock()
+                            ? takenByOthers(chunk, verdicts, !attemptAtLarge && !leftInDoubt)
+                            : new BitSet(0);
             for (Verdicts.Run run : verdicts.runs()) {
                 for (int row = run.first(); row <= run.last(); row++) {
                     if (knownSaved.get(messageRows[row])) {
@@ -464,7 +469,11 @@ final class Parcel {
                 rows.set(messageRowOf(reading), timesMs[reading] == timesMs[0]);
             }
             var _ = visit.session()
-                    .bind(visit.publication(), new Wish(stream.id(), rows, List.of(), timesMs[0]), false, () -> new byte[0])
+                    .bind(
+                            visit.publication(),
+                            new Wish(stream.id(), rows, List.of(), timesMs[0]),
+                            false,
+                            () -> new byte[0])
                     .whenComplete((reply, thrown) -> {
                         if (reply instanceof Stamped times) {
                             times.stamps().forEach(Parcel.this::replaceOwnTime);

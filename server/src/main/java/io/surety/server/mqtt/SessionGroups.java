@@ -70,7 +70,8 @@ final class SessionGroups {
     private static int keysIn(Step step) {
         return switch (step) {
             case TakeTime take -> take.wish().keys().size();
-            case InSession(Caller _, Bind bind) -> bind.wish().keys().size() + bind.readings().length / READING_BYTES_A_KEY;
+            case InSession(Caller _, Bind bind) ->
+                bind.wish().keys().size() + bind.readings().length / READING_BYTES_A_KEY;
             default -> 0;
         };
     }
