@@ -89,8 +89,8 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
                                     message,
                                     Refusal.of(Topics.streamNamedBy(message.topic()), unknown),
                                     Keeping.Worth.LITTLE)
-                            .handle((_, _) -> result)
-                            .thenCompose(failed -> failed);
+                            .handle((_, _) -> true)
+                            .thenCompose(_ -> result);
                 },
                 visit.loop());
     }
