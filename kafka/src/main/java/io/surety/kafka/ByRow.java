@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A record for each row that changed, and a tombstone for each that went. See journal/kafka-rows.md. */
@@ -21,7 +22,11 @@ final class ByRow implements Layout {
 
     private static final System.Logger LOG = System.getLogger(ByRow.class.getName());
 
+    /** An offset is a record too, and Kafka takes none over 1 MB. */
+    private static final int MOST_BYTES_OF_KEYS = 500_000;
+
     private final RowShape shape;
+    private final long slideSeconds;
     /** The last result's, by key. */
     private SequencedMap<String, String> rows = new LinkedHashMap<>();
     /** Keys that the topic has and the last result lacks, though they may be back. */
@@ -33,9 +38,18 @@ final class ByRow implements Layout {
     private @Nullable Base base;
     private long quietUntil = Long.MIN_VALUE;
     private boolean failing;
+    private @Nullable Item last;
+    /** When incomplete results next move the base. */
+    private long rebaseAt = Long.MIN_VALUE;
 
-    ByRow(RowShape shape) {
+    /** @param stored the base in the offset, if the topic has its rows */
+    ByRow(RowShape shape, long slideSeconds, @Nullable Base stored) {
         this.shape = shape;
+        this.slideSeconds = slideSeconds;
+        this.base = stored;
+        TopicKeys known = TopicKeys.unpack(stored == null ? TopicKeys.NONE : stored.keys());
+        withheld.addAll(known.keys());
+        last = known.last();
     }
 
     @Override
@@ -53,8 +67,13 @@ final class ByRow implements Layout {
         if (items.isEmpty() && line.windowEnd() >= quietUntil) {
             items = repetition(opening);
         }
-        quietUntil = items.isEmpty() ? quietUntil : line.windowEnd() + MOST_QUIET_SECONDS;
-        base = (complete || base == null) ? new Base(line.windowEnd(), Long.toHexString(digest)) : base;
+        noteWritten(items, line.windowEnd());
+        if (complete || failing || line.windowEnd() >= rebaseAt) {
+            rebase(line.windowEnd());
+        }
+        if (slideSeconds > MOST_QUIET_SECONDS) {
+            keepAllKeys(line.windowEnd());
+        }
         failing = false;
         return items;
     }
@@ -64,12 +83,14 @@ final class ByRow implements Layout {
     public List<Item> ofFailure(long windowEnd, SuretyException failure) {
         if (!failing) {
             LOG.log(System.Logger.Level.WARNING, "No rows are written while the query fails: " + failure.detail());
+            keepAllKeys(windowEnd);
         }
         failing = true;
-        return List.of();
+        List<Item> items = windowEnd >= quietUntil && base != null && base.hasAllKeys() ? lastAgain() : List.of();
+        noteWritten(items, windowEnd);
+        return items;
     }
 
-    /** The topic equals a complete result, so all that it holds follows from the last of those, or else from the first. */
     @Override
     public @Nullable Base base() {
         return base;
@@ -78,6 +99,34 @@ final class ByRow implements Layout {
     @Override
     public boolean isIdle() {
         return rows.isEmpty() && withheld.isEmpty();
+    }
+
+    private void noteWritten(List<Item> items, long windowEnd) {
+        if (!items.isEmpty()) {
+            quietUntil = windowEnd + MOST_QUIET_SECONDS;
+            last = items.getLast();
+        }
+    }
+
+    /** The topic has this result's rows, and the withheld ones. If those are too many to name, they follow from an earlier base. */
+    private void rebase(long windowEnd) {
+        rebaseAt = windowEnd + MOST_QUIET_SECONDS;
+        String keys = new TopicKeys(List.copyOf(withheld), last).pack();
+        base = base == null || keys.length() <= MOST_BYTES_OF_KEYS
+                ? new Base(windowEnd, Long.toHexString(digest), keys, false)
+                : new Base(base.windowEnd(), base.digest(), base.keys(), false);
+    }
+
+    /** For when the base may expire before there is another. */
+    private void keepAllKeys(long windowEnd) {
+        String keys = new TopicKeys(
+                        Stream.concat(rows.keySet().stream(), withheld.stream()).toList(), last)
+                .pack();
+        if (keys.length() <= MOST_BYTES_OF_KEYS) {
+            base = base == null
+                    ? new Base(windowEnd, Long.toHexString(digest), keys, true)
+                    : new Base(base.windowEnd(), base.digest(), keys, true);
+        }
     }
 
     private static long digestOf(@Nullable String row) {
@@ -125,7 +174,11 @@ final class ByRow implements Layout {
         if (any != null) {
             return List.of(new Item(any.getKey(), opening + shape.row(JsonText.elementsOf(any.getValue())) + "}"));
         }
-        return withheld.contains(shape.keyOfNulls()) ? List.of() : List.of(new Item(shape.keyOfNulls(), null));
+        return withheld.contains(shape.keyOfNulls()) ? lastAgain() : List.of(new Item(shape.keyOfNulls(), null));
+    }
+
+    private List<Item> lastAgain() {
+        return List.of(Objects.requireNonNullElse(last, new Item(shape.keyOfNulls(), null)));
     }
 
     private Set<String> keys(Map<String, String> result, String field) {

@@ -2,21 +2,16 @@ package io.surety.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextReader;
+import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Holds what a converter and transforms made of a record against the record's own bytes. */
 final class Conversion {
@@ -59,7 +54,7 @@ final class Conversion {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }
-        requireFit(own, text, stages, stream);
+        requireFit(own, stages, stream);
         return text;
     }
 
@@ -69,19 +64,9 @@ final class Conversion {
                 : value instanceof String text && text.equals(new String(bytes, UTF_8));
     }
 
-    /** A misfit in a field that the stream ignores does no harm. One that a transform moved is known by its value. */
-    private static void requireFit(OwnJson own, RecordText text, Stages stages, StreamSchema stream) {
-        List<OwnJson.Misfit> misfits = own.misfits();
-        if (misfits.isEmpty()) {
-            return;
-        }
-        Set<String> columns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        stream.columns().forEach(column -> columns.add(column.name()));
-        Set<String> values = stages.transforms() ? valuesOf(text, columns) : Set.of();
-        for (OwnJson.Misfit misfit : misfits) {
-            if (misfit.field().isEmpty()
-                    || columns.contains(misfit.field().strip())
-                    || values.contains(String.valueOf(misfit.made()))) {
+    private static void requireFit(OwnJson own, Stages stages, StreamSchema stream) {
+        for (OwnJson.Misfit misfit : own.misfits()) {
+            if (stream.columns().stream().anyMatch(column -> mayHarm(misfit, column, stages, stream))) {
                 throw refusal(
                         "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
                                 .formatted(misfit.sent(), misfit.field(), misfit.made()));
@@ -89,20 +74,20 @@ final class Conversion {
         }
     }
 
-    private static Set<String> valuesOf(RecordText text, Set<String> columns) {
-        OwnJson json = OwnJson.of(text.bytes());
-        if (json == null || json.hasMore()) {
-            // Text that was extracted whole holds nothing that was converted.
-            return Set.of();
+    /** A misfit in a field that the stream ignores does no harm. Nor does the loss of digits that the column would drop. */
+    private static boolean mayHarm(OwnJson.Misfit misfit, Column column, Stages stages, StreamSchema stream) {
+        boolean named = misfit.field().isEmpty()
+                || stages.sourcesOf(column.name()).contains(misfit.field().strip());
+        BigDecimal rounding = misfit.rounding();
+        if (rounding == null) {
+            return named || stages.foreign();
         }
-        JsonNode rows = JsonMapper.shared().readTree(text.bytes());
-        return (rows.isArray() ? rows.valueStream() : Stream.of(rows))
-                .flatMap(JsonNode::propertyStream)
-                .filter(field -> columns.contains(field.getKey().strip()))
-                .map(field -> field.getValue().isString()
-                        ? field.getValue().asString()
-                        : field.getValue().toString())
-                .collect(Collectors.toSet());
+        double resolution = switch (column.type().kind()) {
+            case VARCHAR -> 0;
+            case TIMESTAMP -> 1e6 / stream.timeUnitNanos();
+            default -> Math.pow(10, -column.type().scale());
+        };
+        return named && rounding.doubleValue() >= resolution / 2;
     }
 
     private static SuretyException refusal(String reason) {

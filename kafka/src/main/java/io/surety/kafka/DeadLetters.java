@@ -24,7 +24,7 @@ record DeadLetters(ErrantRecordReporter reporter, boolean toTopic) {
     /** The future succeeds only if the letter is written. Throws if it cannot be. */
     Future<Void> write(SinkRecord record, String reasons) {
         for (int tries = 0; tries < TRIES; tries++) {
-            Future<Void> written = reporter.report(Originals.undated(record), new Refused(reasons));
+            Future<Void> written = reporter.report(record, new Refused(reasons));
             // Connect gives a write that the producer turned down at once as a success.
             if (!toTopic || !written.isDone()) {
                 return written;

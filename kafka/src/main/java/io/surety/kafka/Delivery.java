@@ -65,7 +65,13 @@ final class Delivery {
     /** The letters that have been started, and are not known to be written. */
     private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
-    Delivery(Collection<SinkRecord> given, StreamSchema schema, RecordText.Form form, Offsets offsets, Sender sender) {
+    Delivery(
+            Collection<SinkRecord> given,
+            StreamSchema schema,
+            RecordText.Form form,
+            TableOrder order,
+            Offsets offsets,
+            Sender sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
@@ -79,10 +85,15 @@ final class Delivery {
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
             } else {
-                read(index, form, messages);
+                read(index, form, order, messages);
             }
         }
         verdicts = send();
+    }
+
+    /** Reads records that were finished earlier, only so that the order knows them. */
+    static void rehearse(List<SinkRecord> finished, StreamSchema table, RecordText.Form form, TableOrder order) {
+        var _ = new Delivery(finished, table, form, order, new Offsets(null), Sender.NOWHERE);
     }
 
     static TopicPartition partitionOf(SinkRecord record) {
@@ -207,7 +218,7 @@ final class Delivery {
         return !early.isEmpty();
     }
 
-    /** Takes over what is left of the next delivery, if that is only early records, and one note holds those of both. */
+    /** Takes over what is left of the next delivery, if that is only early records, and one note may hold those of both. */
     boolean absorb(Delivery next) throws InterruptedException {
         if (early.size() + next.early.size() > Offsets.MAX_NOTED || !next.awaitLetters(System.nanoTime())) {
             return false;
@@ -223,7 +234,7 @@ final class Delivery {
      * far written. Returns false if Kafka did not take the note.
      */
     boolean reportEarly(DeadLetters deadLetters) {
-        List<Letter> next = early.stream().limit(Offsets.MAX_NOTED).toList();
+        List<Letter> next = nextToNote();
         if (!offsets.noteAsFuture(next.stream().map(Letter::record).toList())) {
             return false;
         }
@@ -231,7 +242,21 @@ final class Delivery {
         return true;
     }
 
-    private void read(int index, RecordText.Form form, Messages messages) {
+    private List<Letter> nextToNote() {
+        List<Letter> next = new ArrayList<>();
+        Map<TopicPartition, Long> firsts = new HashMap<>();
+        for (Letter letter : early) {
+            long offset = letter.record().originalKafkaOffset();
+            boolean near = offset - firsts.computeIfAbsent(partitionOf(letter.record()), _ -> offset) < FutureNote.SPAN;
+            if (next.size() >= (near ? Offsets.MAX_NOTED : FutureNote.FEW)) {
+                break;
+            }
+            next.add(letter);
+        }
+        return next;
+    }
+
+    private void read(int index, RecordText.Form form, TableOrder order, Messages messages) {
         try {
             Defaults defaults = new Defaults(records.get(index), form.stages());
             Object value = records.get(index).value();
@@ -269,6 +294,9 @@ final class Delivery {
                             "column " + garbled
                                     + ": has U+FFFD, which the converter may have put for bytes that are not text: use ByteArrayConverter");
                     continue;
+                }
+                if (readings.schema().ofTable()) {
+                    order.date(records.get(index), chunk.readings(), reading);
                 }
                 recordOf[readings.size()] = index;
                 rowOf[readings.size()] = chunk.rowOfReading()[reading];

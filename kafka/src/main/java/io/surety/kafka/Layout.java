@@ -10,8 +10,13 @@ interface Layout {
     /** A null value is a tombstone. */
     record Item(String key, @Nullable String value) {}
 
-    /** A result, and a digest of its rows. */
-    record Base(long windowEnd, String digest) {}
+    /**
+     * A result, and a digest of its rows.
+     *
+     * @param keys {@link TopicKeys} that the result may lack
+     * @param hasAllKeys whether those are all that the topic has now, so that the result itself may expire
+     */
+    record Base(long windowEnd, String digest, String keys, boolean hasAllKeys) {}
 
     List<Item> of(Results.Line line);
 

@@ -2,16 +2,16 @@ package io.surety.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -28,16 +28,16 @@ import org.jspecify.annotations.Nullable;
  * was never given.
  */
 final class Offsets {
-    /** Records to a note, so that several crashes' notes fit in the 4,096 characters that a broker allows. */
-    static final int MAX_NOTED = 100;
+    /** The most records to a note. */
+    static final int MAX_NOTED = FutureNote.SPAN;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
-    private static final String MARK = "future";
-    private static final Pattern NOTE = Pattern.compile(MARK + "( \\d{1,18})++");
+    static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final @Nullable Consumer<?, ?> consumer;
     private final Map<TopicPartition, Long> finished = new HashMap<>();
     private final Map<TopicPartition, NavigableSet<Long>> noted = new HashMap<>();
+    /** Those with a note of an earlier task's, and no fresh record yet. During a {@link RunUp}, Connect would drop the note. */
+    private final Set<TopicPartition> adopted = new HashSet<>();
 
     /** Whether the last commit failed, or had to leave out a deleted topic. */
     private boolean topicsInDoubt;
@@ -76,15 +76,12 @@ final class Offsets {
     }
 
     private void adopt(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-        NavigableSet<Long> offsets = new TreeSet<>();
+        NavigableSet<Long> offsets = committed == null ? new TreeSet<>() : FutureNote.read(committed);
         noted.put(partition, offsets);
-        if (committed != null && NOTE.matcher(committed.metadata()).matches()) {
+        if (committed != null && !offsets.isEmpty()) {
             // Connect would otherwise commit this offset again, without its note.
             finished.put(partition, committed.offset());
-            for (String distance :
-                    committed.metadata().substring(MARK.length() + 1).split(" ", -1)) {
-                offsets.add(committed.offset() + Long.parseLong(distance));
-            }
+            adopted.add(partition);
         }
     }
 
@@ -130,18 +127,28 @@ final class Offsets {
     }
 
     /**
-     * What Connect is to commit of these partitions. Given any offset it commits them all, and at a rebalance it tries a
-     * deleted topic's for a minute, in which it reads nothing. So unless all topics exist, the commit is made here.
+     * What Connect is to commit of these partitions. Given any offset it commits them all, a deleted topic's too. So unless
+     * all topics exist, the commit is made here.
      */
     Map<TopicPartition, OffsetAndMetadata> offer(Set<TopicPartition> partitions) {
         if (consumer != null) {
             Set<TopicPartition> live = new HashSet<>(partitions);
-            if (!dropDeleted(consumer, live) || live.size() < partitions.size()) {
+            if (!dropDeleted(consumer, live)
+                    || live.size() < partitions.size()
+                    || isRebalancing()
+                    || !Collections.disjoint(adopted, live)) {
                 var _ = commit(consumer, live);
                 return Map.of();
             }
         }
         return committable(partitions);
+    }
+
+    /** Connect would then try a topic that has only just been deleted for a minute, in which it reads nothing. */
+    private static boolean isRebalancing() {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
+                        .anyMatch(ConsumerRebalanceListener.class::isAssignableFrom));
     }
 
     /** Returns false if Kafka did not say. It lists every topic, since asking for one by name may create it. */
@@ -171,6 +178,7 @@ final class Offsets {
     /** A partition is read from its committed offset, and {@link Intake} keeps no record from before it was assigned. */
     void begin(TopicPartition partition, long offset) {
         finished.putIfAbsent(partition, offset);
+        adopted.remove(partition);
     }
 
     void finish(TopicPartition partition, long end) {
@@ -184,10 +192,7 @@ final class Offsets {
         for (TopicPartition partition : partitions) {
             Long end = finished.get(partition);
             if (end != null) {
-                String distances = notesOf(partition).stream()
-                        .map(offset -> " " + (offset - end))
-                        .collect(Collectors.joining());
-                offsets.put(partition, new OffsetAndMetadata(end, distances.isEmpty() ? "" : MARK + distances));
+                offsets.put(partition, FutureNote.write(end, notesOf(partition)));
             }
         }
         return offsets;
@@ -196,13 +201,14 @@ final class Offsets {
     void revoke(Collection<TopicPartition> partitions) {
         finished.keySet().removeAll(partitions);
         noted.keySet().removeAll(partitions);
+        adopted.removeAll(partitions);
     }
 
     private NavigableSet<Long> notesOf(TopicPartition partition) {
         return noted.computeIfAbsent(partition, _ -> new TreeSet<>());
     }
 
-    private static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
+    static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
         try {
             call.run();
             return true;

@@ -1,6 +1,7 @@
 package io.surety.kafka;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +26,17 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
             .build();
 
     /** A value that does not fit the type that the converter gives it, and what that makes of it. */
-    record Misfit(String field, JsonNode sent, @Nullable Object made) {}
+    record Misfit(String field, JsonNode sent, @Nullable Object made) {
+        /** How far off it is, if it was only rounded to a double. */
+        @Nullable
+        BigDecimal rounding() {
+            return made instanceof Double near && Double.isFinite(near)
+                    ? BigDecimal.valueOf(near)
+                            .subtract(sent.decimalValue(), MathContext.DECIMAL64)
+                            .abs()
+                    : null;
+        }
+    }
 
     /** Null if only its converter can read it. */
     static @Nullable OwnJson of(byte @Nullable [] bytes) {

@@ -1,16 +1,11 @@
 package io.surety.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.surety.client.ClusterApi;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import org.apache.kafka.connect.errors.ConnectException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a task's rows and keys as JSON objects. Names and cells are JSON text. */
 final class RowShape {
@@ -35,9 +30,8 @@ final class RowShape {
         this.keyNames = keyAmong(distinct ? names : fields);
     }
 
-    static RowShape ask(ClusterApi cluster, String task) throws InterruptedException {
-        JsonNode shape = JsonMapper.shared()
-                .readTree(cluster.withPatience(Settings.NEVER).get("/v1/tasks/" + URLEncoder.encode(task, UTF_8)));
+    /** From a node's description of a task. */
+    static RowShape of(JsonNode shape, String task) {
         List<Integer> keyColumns = new ArrayList<>();
         for (JsonNode part : shape.path("key")) {
             if (!part.hasNonNull("column")) {

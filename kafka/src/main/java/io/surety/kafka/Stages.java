@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonPointer;
@@ -17,6 +18,7 @@ import tools.jackson.core.JsonPointer;
  * @param foreign whether one is not Connect's own, and so may do anything
  * @param extracted the names, as a record may have them, on the way to a part that is put in place of the whole value
  * @param newNames those that fields are renamed to
+ * @param backwards the transforms, last first
  */
 record Stages(
         boolean keepNulls,
@@ -24,33 +26,53 @@ record Stages(
         boolean transforms,
         boolean foreign,
         Set<String> extracted,
-        Set<String> newNames) {
+        Set<String> newNames,
+        List<Transform> backwards) {
     static final String NULLS_SETTING = "replace.null.with.default";
     static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
-    static final Stages TRUSTED = new Stages(true, true, false, false, Set.of(), Set.of());
+    static final Stages TRUSTED = new Stages(true, true, false, false, Set.of(), Set.of(), List.of());
+
+    /** What one transform does to the names of fields. Each rename is an old name and a new. */
+    record Transform(String type, String field, String delimiter, List<List<String>> renames) {
+        Transform(Map<String, String> settings, String stage) {
+            this(
+                    typeOf(settings, stage),
+                    settings.getOrDefault(stage + ".field", "").strip(),
+                    settings.getOrDefault(stage + ".delimiter", "."),
+                    items(settings, stage + ".renames")
+                            .map(rename -> List.of(rename.split(":", 2)))
+                            .toList());
+        }
+
+        /** Adds the names that fields with these, and those around them, may have had before it. */
+        void addEarlier(Set<String> names) {
+            if (type.contains("ExtractField$")) {
+                names.add(field);
+                names.addAll(List.of(field.split("\\.?`\\.?", -1)));
+                addParts(names, ".");
+            } else if (type.contains("Flatten$")) {
+                addParts(names, delimiter);
+            }
+            names.addAll(renames.stream()
+                    .filter(rename -> names.contains(rename.getLast()))
+                    .map(List::getFirst)
+                    .toList());
+        }
+    }
 
     static Stages of(Map<String, String> settings) {
         List<String> transforms =
                 items(settings, "transforms").map(name -> "transforms." + name).toList();
         Set<String> extracted = new HashSet<>();
         Set<String> newNames = new HashSet<>();
-        for (String stage : transforms.reversed()) {
-            if (typeOf(settings, stage).contains("ExtractField$Value")) {
-                String field = settings.getOrDefault(stage + ".field", "").strip();
-                extracted.add(field);
-                extracted.addAll(List.of(field.split("\\.?`\\.?", -1)));
-                addParts(extracted, ".");
-            } else if (typeOf(settings, stage).contains("Flatten$Value")) {
-                addParts(extracted, settings.getOrDefault(stage + ".delimiter", "."));
+        List<Transform> backwards = transforms.reversed().stream()
+                .map(stage -> new Transform(settings, stage))
+                .toList();
+        for (Transform transform : backwards) {
+            if (!transform.type.endsWith("$Key")) {
+                transform.addEarlier(extracted);
             }
-            items(settings, stage + ".renames")
-                    .map(rename -> rename.split(":", 2))
-                    .forEach(names -> {
-                        newNames.add(names[names.length - 1]);
-                        if (extracted.contains(names[names.length - 1])) {
-                            extracted.add(names[0]);
-                        }
-                    });
+            transform.renames.forEach(rename -> newNames.add(rename.getLast()));
         }
         return new Stages(
                 keepNulls(settings, "value.converter", transforms, "Flatten$Value"),
@@ -58,7 +80,16 @@ record Stages(
                 !transforms.isEmpty(),
                 transforms.stream().anyMatch(stage -> !typeOf(settings, stage).startsWith("org.apache.kafka.")),
                 extracted,
-                newNames);
+                newNames,
+                backwards);
+    }
+
+    /** The names of the fields that Connect's own transforms may bring to a column. */
+    Set<String> sourcesOf(String column) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.add(column);
+        backwards.forEach(transform -> transform.addEarlier(names));
+        return names;
     }
 
     /** Whether what the record itself has at this place may be another field. */
@@ -83,8 +114,16 @@ record Stages(
                                 || "true".equalsIgnoreCase(settings.get(stage + "." + AVRO_NULLS_SETTING)));
     }
 
+    /** A part may itself have the delimiter in it. */
     private static void addParts(Set<String> names, String delimiter) {
-        List.copyOf(names).forEach(name -> names.addAll(List.of(name.split(Pattern.quote(delimiter), -1))));
+        for (String name : List.copyOf(names)) {
+            List<String> parts = List.of(name.split(Pattern.quote(delimiter), -1));
+            for (int first = 0; first < parts.size(); first++) {
+                for (int end = first + 1; end <= parts.size(); end++) {
+                    names.add(String.join(delimiter, parts.subList(first, end)));
+                }
+            }
+        }
     }
 
     private static String typeOf(Map<String, String> settings, String stage) {

@@ -4,8 +4,8 @@ import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.LeasedWriter;
 import io.surety.client.SuretyClient;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,8 +31,10 @@ public final class SuretySinkTask extends SinkTask {
 
     private static final long REVISIT_MS = 100;
 
-    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, Backlog backlog) {}
+    private record Started(
+            Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, RunUp runUp, Backlog backlog) {}
 
+    private final TableOrder order = new TableOrder();
     private @Nullable Started started;
     private @Nullable SuretyClient client;
     private @Nullable LeasedWriter writer;
@@ -52,12 +54,15 @@ public final class SuretySinkTask extends SinkTask {
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
         Settings settings = new Settings(Settings.ofSink(), given);
-        Offsets offsets = new Offsets(consumerOf(context));
+        Consumer<?, ?> consumer = consumerOf(context);
+        Offsets offsets = new Offsets(consumer);
+        LetterDates.renewIn(reporter);
         started = new Started(
                 settings,
                 settings.cluster(),
                 offsets,
                 new Intake(context),
+                new RunUp(consumer),
                 new Backlog(
                         new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
                         offsets,
@@ -97,14 +102,17 @@ public final class SuretySinkTask extends SinkTask {
             throw new RetriableException("waiting for earlier readings' verdicts, or for a manual clock to be set");
         }
         List<SinkRecord> records = task.intake().take();
+        StreamSchema schema = writer.writer().schema();
+        if (schema.ofTable()) {
+            // A change can be dated by one that was itself dated by an earlier.
+            RunUp.Sorted sorted = task.runUp().sort(records, 2 * TableOrder.reachMs(schema));
+            Delivery.rehearse(sorted.finished(), schema, task.settings().form(), order);
+            records = sorted.fresh();
+        }
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
-                            records,
-                            writer.writer().schema(),
-                            task.settings().form(),
-                            task.offsets(),
-                            Sender.of(writer)));
+                            records, schema, task.settings().form(), order, task.offsets(), Sender.of(writer)));
         }
     }
 
@@ -125,6 +133,8 @@ public final class SuretySinkTask extends SinkTask {
     public void close(Collection<TopicPartition> partitions) {
         Started task = Objects.requireNonNull(started);
         task.intake().revoke(partitions);
+        task.runUp().revoke(partitions);
+        order.revoke(partitions);
         task.backlog().revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
     }
 
@@ -137,18 +147,9 @@ public final class SuretySinkTask extends SinkTask {
 
     /** Connect's API neither gives back an offset's metadata nor says when a commit is done. */
     private static @Nullable Consumer<?, ?> consumerOf(SinkTaskContext context) {
-        try {
-            Field field = context.getClass().getDeclaredField("consumer");
-            field.setAccessible(true);
-            return (Consumer<?, ?>) field.get(context);
-        } catch (ReflectiveOperationException | RuntimeException e) {
-            System.getLogger(SuretySinkTask.class.getName())
-                    .log(
-                            System.Logger.Level.WARNING,
-                            "On this version of Connect, a reading that is refused as future can still count after a crash: "
-                                    + e);
-            return null;
-        }
+        return Internals.orWarn(
+                "a reading that is refused as future can still count after a crash, and a tombstone lose its place",
+                () -> (Consumer<?, ?>) Internals.fieldOf(context, "consumer"));
     }
 
     private LeasedWriter connect(Started task) {

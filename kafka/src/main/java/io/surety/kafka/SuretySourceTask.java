@@ -5,6 +5,8 @@ import io.surety.client.Results;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.FailedSlide;
 import io.surety.protocol.SuretyException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.source.TransactionContext;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Follows a task, and gives Connect one result a transaction. Its offset is the window_end to resume from, and the id of the
@@ -32,9 +36,6 @@ public final class SuretySourceTask extends SourceTask {
     static final String TASK_ID = "task_id";
     /** See {@link Layout#base}. */
     static final String BASE = "base";
-
-    private static final String BASE_DIGEST = "base_digest";
-    private static final String TOPIC = "topic";
 
     /** After so many results that leave the topic empty, it looks for the end of their run. */
     private static final int IDLE_RESULTS = 100;
@@ -50,6 +51,10 @@ public final class SuretySourceTask extends SourceTask {
     private long firstUnwritten = Long.MIN_VALUE;
     /** The base as it was when the topic got it, if the offset says. */
     private Layout.@Nullable Base written;
+    /** Whether a restart would begin no later than this run did. */
+    private boolean startIsFixed;
+
+    private boolean hasWritten;
 
     @Override
     public String version() {
@@ -60,26 +65,18 @@ public final class SuretySourceTask extends SourceTask {
     public void start(Map<String, String> given) {
         Settings settings = new Settings(Settings.ofSource(), given);
         ClusterApi cluster = settings.cluster();
-        Map<String, Object> offset = context.offsetStorageReader().offset(Map.of(TASK, settings.task()));
-        Long next = offset == null
-                ? settings.from()
-                : Long.valueOf(((Number) Objects.requireNonNull(offset.get(FROM))).longValue());
-        Map<String, Object> stored = Objects.requireNonNullElse(offset, Map.of());
-        taskId = stored.get(TASK_ID) instanceof String id ? id : null;
-        Long base =
-                (settings.byRow() && stored.get(BASE) instanceof Number slide) ? Long.valueOf(slide.longValue()) : null;
-        // A new topic has none of the base's rows.
-        boolean sameTopic = stored.getOrDefault(TOPIC, settings.topic()).equals(settings.topic());
-        Long from = (sameTopic || base == null) ? next : base;
-        if (sameTopic && base != null && stored.get(BASE_DIGEST) instanceof String digest) {
-            written = new Layout.Base(base, digest);
-        }
+        SourceOffset stored =
+                SourceOffset.of(context.offsetStorageReader().offset(Map.of(TASK, settings.task())), settings);
+        taskId = stored.taskId();
+        written = stored.base() == null || stored.base().digest().isEmpty() ? null : stored.base();
+        firstUnwritten = Objects.requireNonNullElse(stored.from(), Long.MIN_VALUE);
+        startIsFixed = stored.from() != null;
         byRow = settings.byRow();
         reader = Thread.ofPlatform()
                 .daemon()
                 .name("surety-source-" + settings.task())
                 .uncaughtExceptionHandler((_, thrown) -> failure = thrown)
-                .start(() -> read(settings, cluster, base, from));
+                .start(() -> read(settings, cluster, stored));
     }
 
     @Override
@@ -118,19 +115,42 @@ public final class SuretySourceTask extends SourceTask {
         return code == ErrorCode.NOT_FOUND && taskId != null ? ". To follow a new task of that name, " + remedy : "";
     }
 
-    private void read(Settings settings, ClusterApi cluster, @Nullable Long base, @Nullable Long first) {
+    private void read(Settings settings, ClusterApi cluster, SourceOffset stored) {
+        Layout.Base base = stored.base();
         try {
-            Layout layout = settings.byRow()
-                    ? new ByRow(RowShape.ask(cluster, settings.task()))
-                    : new Layout.ByResult(settings.task(), settings.recordBytes());
-            firstUnwritten = Objects.requireNonNullElse(first, Long.MIN_VALUE);
-            Long from = base == null ? first : base;
-            while (true) {
-                from = follow(settings, cluster, layout, from);
+            if (base != null) {
+                try {
+                    followFrom(settings, cluster, base, base.windowEnd());
+                } catch (SuretyException e) {
+                    if (e.code() != ErrorCode.GONE || !base.hasAllKeys() || hasWritten) {
+                        throw e;
+                    }
+                }
             }
+            followFrom(settings, cluster, base, stored.from());
         } catch (InterruptedException _) {
             // The task was stopped.
         }
+    }
+
+    private void followFrom(Settings settings, ClusterApi cluster, Layout.@Nullable Base base, @Nullable Long first)
+            throws InterruptedException {
+        Layout layout = layout(settings, cluster, base);
+        for (Long from = first; ; ) {
+            from = follow(settings, cluster, layout, from);
+        }
+    }
+
+    private static Layout layout(Settings settings, ClusterApi cluster, Layout.@Nullable Base base)
+            throws InterruptedException {
+        if (!settings.byRow()) {
+            return new Layout.ByResult(settings.task(), settings.recordBytes());
+        }
+        JsonNode task = JsonMapper.shared()
+                .readTree(cluster.withPatience(Settings.NEVER)
+                        .get("/v1/tasks/" + URLEncoder.encode(settings.task(), StandardCharsets.UTF_8)));
+        return new ByRow(
+                RowShape.of(task, settings.task()), task.path("slide_seconds").asLong(1), base);
     }
 
     /** Returns where to go on. A slide at which the query fails gets a record too, so that none is silently missing. */
@@ -139,7 +159,7 @@ public final class SuretySourceTask extends SourceTask {
         Results.Builder query = query(settings, cluster).rows(settings.rows());
         Optional.ofNullable(from).ifPresent(query::from);
         try (Results results = query.open()) {
-            if (from == null && context.transactionContext() != null && results.startsAtFirst()) {
+            if (from == null && results.startsAtFirst()) {
                 taskId = results.taskId().orElseThrow();
                 storeStart(settings);
             }
@@ -171,6 +191,10 @@ public final class SuretySourceTask extends SourceTask {
      * its transaction is aborted, as {@link #poll} asks for this one.
      */
     private void storeStart(Settings settings) throws InterruptedException {
+        if (context.transactionContext() == null) {
+            fixStart(settings, Long.MIN_VALUE);
+            return;
+        }
         ready.put(List.of(new SourceRecord(
                 Map.of(TASK, settings.task()),
                 offset(settings, null, Long.MIN_VALUE),
@@ -179,6 +203,14 @@ public final class SuretySourceTask extends SourceTask {
                 settings.task(),
                 null,
                 null)));
+    }
+
+    private void fixStart(Settings settings, long from) throws InterruptedException {
+        if (!startIsFixed && context.transactionContext() == null) {
+            OffsetStore.store(
+                    context.offsetStorageReader(), Map.of(TASK, settings.task()), offset(settings, null, from));
+        }
+        startIsFixed = true;
     }
 
     /** The next result that is not empty, or else the newest. */
@@ -208,11 +240,15 @@ public final class SuretySourceTask extends SourceTask {
 
     private void offer(Settings settings, Layout layout, long windowEnd, Supplier<List<Layout.Item>> result)
             throws InterruptedException {
+        fixStart(settings, windowEnd);
         // Without transactions, a result that was cut short must be written again.
         Map<String, Object> begun = offset(settings, layout.base(), windowEnd);
         List<Layout.Item> items = result.get();
         Layout.Base base = layout.base();
-        if (written != null && base != null && base.windowEnd() == written.windowEnd() && !base.equals(written)) {
+        if (written != null
+                && base != null
+                && base.windowEnd() == written.windowEnd()
+                && !base.digest().equals(written.digest())) {
             throw new ConnectException("the result at " + base.windowEnd()
                     + " is not the one that the topic got, as after going back to copied"
                     + " directories. To go on, empty the topic and reset the connector's offset.");
@@ -234,23 +270,11 @@ public final class SuretySourceTask extends SourceTask {
                     item.value() == null ? null : Schema.STRING_SCHEMA,
                     item.value()));
         }
+        hasWritten = true;
         ready.put(records);
     }
 
     private Map<String, Object> offset(Settings settings, Layout.@Nullable Base base, long from) {
-        String id = Objects.requireNonNull(taskId);
-        return base == null
-                ? Map.of(FROM, from, TASK_ID, id)
-                : Map.of(
-                        FROM,
-                        from,
-                        TASK_ID,
-                        id,
-                        BASE,
-                        base.windowEnd(),
-                        BASE_DIGEST,
-                        base.digest(),
-                        TOPIC,
-                        settings.topic());
+        return new SourceOffset(from, taskId, base).toMap(settings.topic());
     }
 }

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
@@ -31,7 +32,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -146,7 +149,8 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, schema, new RecordText.Form(format, JSON.stages()), offsets, sender));
+        backlog.add(new Delivery(
+                records, schema, new RecordText.Form(format, JSON.stages()), new TableOrder(), offsets, sender));
     }
 
     private void revoke(TopicPartition partition) {
@@ -197,6 +201,35 @@ class BacklogTest {
         // An empty commit would prove nothing.
         offsets.revoke(List.of(PARTITION));
         assertThat(offsets.proveOwnership()).isFalse();
+    }
+
+    @Test
+    void connectIsGivenNoCommitToWaitForAtARebalance() {
+        offsets.finish(PARTITION, 3);
+        new ConsumerRebalanceListener() {
+            @Override
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+                assertThat(offsets.offer(Set.copyOf(partitions))).isEmpty();
+            }
+
+            @Override
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+        }.onPartitionsRevoked(List.of(PARTITION));
+        assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(3)));
+    }
+
+    @Test
+    void thousandsOfFutureRecordsAmongGoodOnesTakeOneRoundOfLetters() {
+        put(Collections.nCopies(6000, GOOD).toArray());
+        judgeLast(IntStream.range(0, 6000)
+                .mapToObj(index -> index % 2 == 0 ? Verdict.FUTURE : Verdict.DUPLICATE)
+                .toArray(Verdict[]::new));
+        assertThat(committed()).isZero();
+        assertThat(refused).hasSize(3000);
+
+        restart();
+        put(Collections.nCopies(6000, GOOD).toArray());
+        assertThat(batches.getLast().size()).isEqualTo(3000);
     }
 
     @Test
@@ -365,21 +398,33 @@ class BacklogTest {
 
     @Test
     void manyDeliveriesShareANote() {
-        int count = Offsets.MAX_NOTED + 1;
+        int count = FutureNote.SPAN / 2 + 1;
         for (int each = 0; each < count; each++) {
             put(GOOD, GOOD);
             judgeLast(Verdict.SAVED, Verdict.FUTURE);
         }
         assertThat(committed()).isOne();
-        assertThat(refused).hasSize(Offsets.MAX_NOTED);
-        assertThat(inKafka.get(PARTITION).metadata())
-                .startsWith("future 0 2 4 ")
-                .endsWith(" 198");
+        assertThat(refused).hasSize(count - 1);
+        assertThat(FutureNote.read(inKafka.get(PARTITION))).isEqualTo(refused.keySet());
         writeLettersSoFar();
         assertThat(committed()).isEqualTo(2L * count - 1);
         assertThat(inKafka).containsValue(new OffsetAndMetadata(2L * count - 1, "future 0"));
         writeLettersSoFar();
         assertThat(committed()).isEqualTo(2L * count);
+    }
+
+    @Test
+    void aNoteHoldsFewRecordsIfTheyAreFarApart() {
+        for (int each = 0; each <= FutureNote.FEW; each++) {
+            put(GOOD);
+            judgeLast(Verdict.FUTURE);
+            read += 999;
+        }
+        assertThat(committed()).isZero();
+        assertThat(refused).hasSize(FutureNote.FEW);
+        assertThat(inKafka.get(PARTITION).metadata())
+                .startsWith("future 0 1000 2000 ")
+                .endsWith(" 99000");
     }
 
     @Test
@@ -389,7 +434,7 @@ class BacklogTest {
         put(GOOD);
         judgeLast(Verdict.LATE);
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 0);
-        backlog.add(new Delivery(List.of(other), schema, JSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other), schema, JSON, new TableOrder(), offsets, sender));
         judgeLast(Verdict.FUTURE);
         assertThat(committed()).isZero();
         assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(0, "future 0")));
@@ -400,7 +445,7 @@ class BacklogTest {
     void aSharedNoteLeavesOutRecordsFromBeforeAPartitionCameBack() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 7);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, new TableOrder(), offsets, sender));
         judgeLast(Verdict.FUTURE, Verdict.FUTURE);
         commitFailure = new CommitFailedException();
         committed();
@@ -459,7 +504,7 @@ class BacklogTest {
     void itsOtherPartitionsRecordsAreSentAgainInOrder() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD.replace("7", "8"), 0);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, new TableOrder(), offsets, sender));
         put(GOOD, GOOD);
 
         revoke(new TopicPartition("readings", 1));
@@ -637,7 +682,12 @@ class BacklogTest {
         }
 
         backlog.add(new Delivery(
-                records, schema, new RecordText.Form(TextReader.Format.CSV, JSON.stages()), offsets, sender));
+                records,
+                schema,
+                new RecordText.Form(TextReader.Format.CSV, JSON.stages()),
+                new TableOrder(),
+                offsets,
+                sender));
 
         ReadingBatch batch = batches.getLast();
         assertThat(batch.size()).isEqualTo(6);
@@ -681,7 +731,12 @@ class BacklogTest {
         records.add(new SinkRecord(
                 "readings", 0, null, null, null, Map.of("ts", 2, "home", 1, "load", 1, "volts", 0), read++));
         backlog.add(new Delivery(
-                records, schema, new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())), offsets, sender));
+                records,
+                schema,
+                new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())),
+                new TableOrder(),
+                offsets,
+                sender));
 
         ReadingBatch batch = batches.getLast();
         assertThat(Arrays.copyOf(batch.longs(3), batch.size())).containsExactly(NullCodes.NULL, 0);

@@ -14,14 +14,19 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The source's records by row, at a node with a script of results. */
@@ -38,6 +43,9 @@ class ByRowTest {
     private volatile String keyColumn = "1";
     private String topicName = "out";
     private volatile int oldest;
+    /** As the task is described. Its results are numbered one by one all the same. */
+    private volatile int slideSeconds = 1;
+
     private volatile List<Result> results = List.of(
             complete(Map.of(1, 10, 2, 20, 3, 30, 4, 40, 5, 50)),
             complete(Map.of(1, 11, 3, 30, 4, 40, 5, 50)),
@@ -76,11 +84,7 @@ class ByRowTest {
         for (int written = 1; written < all.size(); written++) {
             List<SourceRecord> topic = new ArrayList<>(all.subList(0, written));
             topic.addAll(run(new HashMap<>(topic.getLast().sourceOffset())));
-            Map<Object, SourceRecord> compacted = new HashMap<>();
-            topic.forEach(record -> compacted.compute(record.key(), (_, _) -> record.value() == null ? null : record));
-            assertThat(changes(List.copyOf(compacted.values())))
-                    .as("after %d records", written)
-                    .containsExactlyInAnyOrder("1=12", "9=90");
+            assertThat(compacted(topic)).as("after %d records", written).containsExactlyInAnyOrder("1=12", "9=90");
         }
     }
 
@@ -138,6 +142,91 @@ class ByRowTest {
                         Stream.of(complete(Map.of(2, 20)), LAST))
                 .toList();
         assertThat(changes(run(null))).hasSizeLessThan(20).endsWith("2=20", "1=12", "9=90", "2=");
+    }
+
+    @Test
+    void aRestartOverTheEndOfALongWindowNeedsNoExpiredResult() throws InterruptedException {
+        slideSeconds = 86_400;
+        Map<String, Object> offset = new HashMap<>(run(null).get(4).sourceOffset());
+        oldest = 1;
+        assertThat(changes(run(offset))).startsWith("1=11", "3=30", "4=40", "5=50", "2=");
+        oldest = 2;
+        assertThatThrownBy(() -> run(offset)).hasMessageContaining("empty the topic");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restartsGoOnAmidAFailureOrAHoldThatOutlastsRetention(boolean fails) throws InterruptedException {
+        results = between(complete(Map.of(1, 12, 2, 20)), fails ? FAILURE : new Result(Map.of(1, 12), Set.of(2)));
+        List<SourceRecord> topic = new ArrayList<>();
+        Map<String, Object> offset = null;
+        for (int stop : List.of(25, 50, 99)) {
+            run(offset).stream()
+                    .takeWhile(record -> (Long) record.sourceOffset().get("from") <= stop)
+                    .forEach(topic::add);
+            offset = new HashMap<>(topic.getLast().sourceOffset());
+            oldest = stop - 20;
+            assertThat(compacted(topic)).containsExactlyInAnyOrder("1=12", stop == 99 ? "9=90" : "2=20");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the keys do not fit in an offset", withExceptions = ConnectException.class)
+    void soDoesOneWithVeryManyKeys() throws InterruptedException {
+        Map<Integer, Integer> loads = new HashMap<>();
+        new Random(1).ints(130_000, 10, Integer.MAX_VALUE).forEach(home -> loads.put(home, 1));
+        results = between(complete(loads), FAILURE);
+        SourceRecord last = run(null).stream()
+                .filter(record -> (Long) record.sourceOffset().get("from") <= 50)
+                .toList()
+                .getLast();
+        oldest = 30;
+        assertThat(run(new HashMap<>(last.sourceOffset()))).hasSizeGreaterThan(loads.size());
+    }
+
+    private static List<Result> between(Result first, Result repeated) {
+        return Stream.of(List.of(first), Collections.nCopies(60, repeated), List.of(LAST))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<String> compacted(List<SourceRecord> topic) {
+        Map<Object, SourceRecord> newest = new HashMap<>();
+        topic.forEach(record -> newest.compute(record.key(), (_, _) -> record.value() == null ? null : record));
+        return changes(List.copyOf(newest.values()));
+    }
+
+    @Test
+    void aConsumerEndsWithTheTrueRowsThroughRandomRestartsAndNewTopics() throws InterruptedException {
+        Random random = new Random(1);
+        for (int round = 0; round < 20; round++) {
+            List<Result> script = new ArrayList<>();
+            for (int end = 0; end < 12; end++) {
+                Map<Integer, Integer> loads = new HashMap<>();
+                random.ints(random.nextInt(6), 1, 6).forEach(home -> loads.put(home, random.nextInt(3)));
+                Set<Integer> withheld = random.nextInt(3) == 0 ? Set.of(random.nextInt(1, 6)) : Set.of();
+                loads.keySet().removeAll(withheld);
+                script.add(random.nextInt(8) == 0 ? FAILURE : new Result(loads, withheld));
+            }
+            script.add(LAST);
+            results = script;
+            List<SourceRecord> topic = new ArrayList<>();
+            slideSeconds = round % 2 == 0 ? 1 : 60;
+            Map<String, Object> offset = null;
+            for (int crashes = 3; crashes >= 0; crashes--) {
+                if (random.nextInt(3) == 0) {
+                    topicName += "+";
+                    topic.clear();
+                }
+                List<SourceRecord> records = run(offset);
+                for (SourceRecord record :
+                        crashes == 0 ? records : records.subList(0, random.nextInt(records.size()))) {
+                    topic.add(record);
+                    offset = new HashMap<>(record.sourceOffset());
+                }
+            }
+            assertThat(compacted(topic)).as("round %d", round).containsExactlyInAnyOrder("1=12", "9=90");
+        }
     }
 
     @Test
@@ -200,7 +289,8 @@ class ByRowTest {
         String query = exchange.getRequestURI().getQuery();
         int from = query == null ? oldest : startOf(query);
         String body = query == null
-                ? "{\"columns\":[\"load\",\"home\"],\"key\":[{\"name\":\"home\",\"column\":" + keyColumn + "}]}"
+                ? "{\"columns\":[\"load\",\"home\"],\"key\":[{\"name\":\"home\",\"column\":" + keyColumn
+                        + "}],\"slide_seconds\":" + slideSeconds + "}"
                 : linesFrom(from);
         try (exchange) {
             exchange.sendResponseHeaders(from < oldest ? 410 : 200, 0);

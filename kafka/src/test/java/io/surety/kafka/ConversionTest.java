@@ -11,16 +11,23 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.transforms.Cast;
 import org.apache.kafka.connect.transforms.ExtractField;
+import org.apache.kafka.connect.transforms.Flatten;
+import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
 
-/** Records that have been through Connect's own JsonConverter and ExtractField. */
+/** Records that have been through Connect's own JsonConverter and transforms. */
 class ConversionTest {
     private static final List<Column> COLUMNS = List.of(
             new Column("ts", ColumnType.TIMESTAMP),
@@ -94,6 +101,63 @@ class ConversionTest {
                         unwrapped("{'sim':89490200001234567890,'data':" + ROW + "}"));
         assertThat(sink.saved).containsExactly("a@1000=5");
         assertThat(sink.letters).singleElement().asString().contains("load as -1");
+    }
+
+    @Test
+    void aWrappedNumberIsRefusedThoughItIsRenamedAndChanged() {
+        Map<String, String> settings = Map.of(
+                "transforms", "f,r,c",
+                "transforms.f.type", Flatten.Value.class.getName(),
+                "transforms.f.delimiter", "_",
+                "transforms.r.type", ReplaceField.Value.class.getName(),
+                "transforms.r.renames", "m_sim_id:dev",
+                "transforms.c.type", Cast.Value.class.getName(),
+                "transforms.c.spec", "dev:float64");
+        Sink sink = new Sink(STREAM, settings)
+                .put(
+                        transformed(settings, null, "{'ts':1,'m':{'sim_id':18446744073709551615},'load':5}"),
+                        transformed(settings, null, "{'ts':1,'m':{'sim_id':7,'n':18446744073709551615},'load':-1}"));
+        assertThat(sink.saved).containsExactly("7.0@1000=-1");
+        assertThat(sink.letters).singleElement().asString().contains("sim_id as -1");
+    }
+
+    @Test
+    void aWrappedKeyThatIsExtractedDeletesNothing() {
+        Map<String, String> settings = Map.of(
+                "transforms", "k", "transforms.k.type", ExtractField.Key.class.getName(), "transforms.k.field", "id");
+        Sink sink = new Sink(TABLE, settings)
+                .put(
+                        transformed(settings, "{'id':18446744073709551615}", null),
+                        transformed(settings, "{'id':7}", null));
+        assertThat(sink.saved).containsExactly("7@2000=deleted");
+    }
+
+    @Test
+    void digitsThatTheColumnWouldDropMayBeLost() {
+        String row = "{'ts':1.123456789012345678,'dev':'a','load':5.1000000000000001}";
+        assertThat(new Sink(STREAM, Map.of()).put(parsed(null, withSchema("'double'", "double", row))).saved)
+                .containsExactly("a@1123=5");
+        assertThat(new Sink(STREAM, UNWRAP).put(unwrapped("{'data':" + row + "}")).saved)
+                .as("with no schema")
+                .containsExactly("a@1123=5");
+    }
+
+    @SuppressWarnings("unchecked")
+    private static SinkRecord transformed(Map<String, String> settings, String key, String value) {
+        Converted whole = (Converted) parsed(key, value);
+        SinkRecord record = whole;
+        for (String name : settings.get("transforms").split(",", -1)) {
+            Map<String, Object> own = new AbstractConfig(new ConfigDef(), settings, false)
+                    .originalsWithPrefix("transforms." + name + ".");
+            try (Transformation<SinkRecord> transform =
+                    Utils.newInstance((String) own.get("type"), Transformation.class)) {
+                transform.configure(own);
+                record = transform.apply(record);
+            } catch (ClassNotFoundException e) {
+                throw new IllegalArgumentException(e);
+            }
+        }
+        return new Converted(whole.context(), record);
     }
 
     @Test

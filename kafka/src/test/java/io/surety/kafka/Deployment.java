@@ -18,8 +18,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A broker, a Connect worker and three secured nodes of a release, each a process on loopback. Logs go in the directory. */
@@ -46,13 +52,22 @@ final class Deployment implements AutoCloseable {
 
     /** Returns the cluster, as its administrator. */
     ClusterApi start() throws Exception {
+        return start("ConnectDistributed", "worker.properties");
+    }
+
+    /** With a worker that has no transactions, and stores offsets only once an hour. */
+    ClusterApi startStandalone() throws Exception {
+        return start("ConnectStandalone", "standalone.properties");
+    }
+
+    private ClusterApi start(String worker, String settings) throws Exception {
         writeKafkaSettings();
         String cluster = Uuid.randomUuid().toString();
         for (String part : List.of("controller", "broker")) {
             run("format", kafka("kafka.tools.StorageTool", "format", "-t", cluster, "-c", part + ".properties"));
             define(part, kafka("kafka.Kafka", part + ".properties"));
         }
-        define("worker", kafka("org.apache.kafka.connect.cli.ConnectDistributed", "worker.properties"));
+        define("worker", kafka("org.apache.kafka.connect.cli." + worker, settings));
         run("secrets", surety("init --secrets secrets --secrets-only " + URLS.getFirst()));
         for (int node = 0; node < 3; node++) {
             define(
@@ -116,6 +131,28 @@ final class Deployment implements AutoCloseable {
                                                 JsonMapper.shared().writeValueAsString(body)))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
+    }
+
+    void createConnector(String name, Map<String, String> settings) throws Exception {
+        await(
+                "connector " + name,
+                () -> rest("PUT", "/connectors/" + name + "/config", settings).statusCode() < 300);
+    }
+
+    /** Reads a topic's first partition from its start, until it has enough. */
+    List<ConsumerRecord<String, String>> read(String topic, Predicate<Stream<String>> enoughValues) throws Exception {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", BROKER, "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            await("the records of " + topic, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                return enoughValues.test(records.stream().map(ConsumerRecord::value));
+            });
+        }
+        return records;
     }
 
     void await(String what, Callable<Boolean> done) throws Exception {
@@ -224,5 +261,10 @@ final class Deployment implements AutoCloseable {
                 consumer.session.timeout.ms=6000
                 consumer.heartbeat.interval.ms=1000
                 """.formatted(BROKER, PORT + 42, RELEASE.resolve("kafka-connect")));
+        Files.writeString(
+                dir.resolve("standalone.properties"), Files.readString(dir.resolve("worker.properties")) + """
+                offset.storage.file.filename=offsets
+                offset.flush.interval.ms=3600000
+                """);
     }
 }

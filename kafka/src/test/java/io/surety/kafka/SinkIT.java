@@ -8,7 +8,6 @@ import io.surety.client.ClusterApi;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +16,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -39,7 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SinkIT {
     private static final long SECOND = 1_800_000_000;
-    private static final String MANIFEST = """
+    static final String MANIFEST = """
             streams:
               NAME: {columns: {ts: TIMESTAMP, home: BIGINT, load: BIGINT}, time: ts, key: [home], lateness: 1s, clock: manual, partitions: 1}
             tasks:
@@ -99,6 +98,45 @@ class SinkIT {
         assertThat(totalOnceCommitted("renamed", 20)).isEqualTo("[[20,190]]");
     }
 
+    /** Connect's letter for the last record shows that the task has been given those before it. */
+    @Test
+    void readingsThatAreUnderWayAtARebalanceWhileSuretyIsDownCountOnce() throws Exception {
+        List<String> readings = readings(40);
+        List<String> nodes = List.of("node0", "node1", "node2");
+        declare("stranded");
+        cluster.advanceClock("stranded", SECOND * 1000);
+        send("stranded", null, readings.subList(0, 10));
+        connect(
+                "stranded",
+                Map.of(
+                        "tasks.max",
+                        "2",
+                        "value.converter",
+                        "org.apache.kafka.connect.json.JsonConverter",
+                        "value.converter.schemas.enable",
+                        "false"));
+        deployment.await("the first commit", () -> committed("stranded") == 10);
+        for (String node : nodes) {
+            deployment.kill(node);
+        }
+        try {
+            send("stranded", null, readings.subList(10, 30));
+            send("stranded", null, List.of("nonsense"));
+            letters("stranded", 1);
+            admin.createPartitions(Map.of("stranded", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            awaitLog("stranded-1 to position");
+            send("stranded", null, readings.subList(30, 40));
+            assertThat(committed("stranded")).isEqualTo(10);
+        } finally {
+            for (String node : nodes) {
+                deployment.restart(node);
+            }
+        }
+        assertThat(totalOnceCommitted("stranded", 41)).isEqualTo("[[40,780]]");
+    }
+
     /** The converter is the worker's JsonConverter, whose settings a task cannot see. */
     @Test
     void aSchemasDefaultIsNoReadingButAnEqualValueIs() throws Exception {
@@ -116,7 +154,7 @@ class SinkIT {
         send("defaulted", null, values);
         Map<String, String> settings = settings("defaulted");
         settings.remove("value.converter");
-        create("defaulted", settings);
+        deployment.createConnector("defaulted", settings);
 
         assertThat(totalOnceCommitted("defaulted", 4)).isEqualTo("[[2,12]]");
         assertThat(letters("defaulted", 2)).extracting(ConsumerRecord::value).hasSameElementsAs(values.subList(0, 2));
@@ -178,43 +216,52 @@ class SinkIT {
                 value.formatted(0, 3, "\"feeder\": null, \"fuse\": 16"),
                 value.formatted(0, 4, "\"feeder\": \"main\""),
                 value.formatted(5, 4, "\"feeder\": null"));
-        cluster.apply("""
-                streams:
-                  used: {columns: {ts: TIMESTAMP, home: BIGINT}, time: ts, key: [home], lateness: 1s, clock: manual, partitions: 1}
-                tables:
-                  homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR, fuse: BIGINT}, time: since, key: [home], lateness: 1s, clock: manual, partitions: 1}
-                tasks:
-                  homes_total:
-                    sql: |
-                      SELECT SUM(home) AS homes, COUNT(feeder) AS fed, SUM(fuse) AS fuses
-                      FROM TUMBLE(TABLE used, DESCRIPTOR(ts), INTERVAL '1' SECOND) JOIN homes FOR SYSTEM_TIME AS OF ts USING (home) GROUP BY window_end
-                    contract: {ceiling: 6s}
-                """, false);
-        cluster.advanceClock("homes", SECOND * 1000);
-        cluster.advanceClock("used", SECOND * 1000);
-        cluster.post(
-                "/v1/streams/used/readings", "text/csv", "ts,home\nT,1\nT,2\nT,3\nT,4\n".replace("T", "1800000000.9"));
-        cluster.advanceClock("used", (SECOND + 5) * 1000);
-        createTopic("homes");
-        createTopic("homes-refused");
+        declareTable("homes");
         send("homes", null, values);
         Map<String, String> settings = settings("homes");
         settings.remove("value.converter");
-        create("homes", settings);
+        deployment.createConnector("homes", settings);
 
         assertThat(totalOnceCommitted("homes", 5)).isEqualTo("[[5,1,16]]");
         assertThat(letters("homes", 1)).extracting(ConsumerRecord::value).containsOnly(values.getFirst());
     }
 
+    /** Home 1's row is dated after its tombstone, and home 2's before. */
     @Test
-    void theDeadLetterOfAnOldRecordIsNew() throws Exception {
+    void aTombstoneAndItsRowsKeepTheirOrderThroughARestart() throws Exception {
+        declareTable("moved");
+        change(1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
+        change(2, null, 200);
+        connect("moved", Map.of("key.converter", "org.apache.kafka.connect.storage.StringConverter"));
+        deployment.await("the first commit", () -> committed("moved") == 2);
+        deployment.await(
+                "a restart",
+                () -> deployment
+                                .rest("POST", "/connectors/moved/tasks/0/restart", null)
+                                .statusCode()
+                        < 300);
+        change(1, null, 300);
+        change(2, "{\"since\": 1800000000, \"home\": 2, \"fuse\": 16}", 400);
+
+        assertThat(totalOnceCommitted("moved", 4)).isEqualTo("[[2,0,16]]");
+    }
+
+    private static void change(int home, String row, int millisecond) throws Exception {
+        producer.send(new ProducerRecord<>("moved", 0, SECOND * 1000 + millisecond, "" + home, row))
+                .get();
+    }
+
+    /** Connect itself writes the letter of a record that the converter cannot read. */
+    @ParameterizedTest
+    @CsvSource({"history, converters.ByteArrayConverter", "unconverted, json.JsonConverter"})
+    void theDeadLetterOfAnOldRecordIsNew(String name, String converter) throws Exception {
         long beganMs = System.currentTimeMillis();
         long oldMs = beganMs - Duration.ofDays(30).toMillis();
-        declare("history");
-        send("history", oldMs, List.of("nonsense"));
-        connect("history", Map.of());
+        declare(name);
+        send(name, oldMs, List.of("nonsense"));
+        connect(name, Map.of("value.converter", "org.apache.kafka.connect." + converter));
 
-        ConsumerRecord<String, String> letter = letters("history", 1).getFirst();
+        ConsumerRecord<String, String> letter = letters(name, 1).getFirst();
         assertThat(letter.timestamp()).isGreaterThanOrEqualTo(beganMs);
         assertThat(letter.value()).isEqualTo("nonsense");
         assertThat(letter.headers().lastHeader("surety.timestamp").value())
@@ -267,8 +314,34 @@ class SinkIT {
         createTopic(name + "-refused");
     }
 
+    /** Its task joins it to a reading of each of four homes, late in the second. */
+    private static void declareTable(String name) throws Exception {
+        cluster.apply("""
+                streams:
+                  NAME_used: {columns: {ts: TIMESTAMP, home: BIGINT}, time: ts, key: [home], lateness: 1s, clock: manual, partitions: 1}
+                tables:
+                  NAME: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR, fuse: BIGINT}, time: since, key: [home], lateness: 1s, clock: manual, partitions: 1}
+                tasks:
+                  NAME_total:
+                    sql: |
+                      SELECT SUM(home) AS homes, COUNT(feeder) AS fed, SUM(fuse) AS fuses
+                      FROM TUMBLE(TABLE NAME_used, DESCRIPTOR(ts), INTERVAL '1' SECOND) JOIN NAME FOR SYSTEM_TIME AS OF ts USING (home) GROUP BY window_end
+                    contract: {ceiling: 6s}
+                """.replace("NAME", name), false);
+        cluster.advanceClock(name, SECOND * 1000);
+        cluster.advanceClock(name + "_used", SECOND * 1000);
+        cluster.post(
+                "/v1/streams/" + name + "_used/readings",
+                "text/csv",
+                "ts,home\nT,1\nT,2\nT,3\nT,4\n".replace("T", "1800000000.9"));
+        cluster.advanceClock(name + "_used", (SECOND + 5) * 1000);
+        createTopic(name);
+        createTopic(name + "-refused");
+    }
+
     private static void createTopic(String name) throws Exception {
-        admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
+        admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)
+                        .configs(Map.of("retention.ms", "-1", "message.timestamp.after.max.ms", "" + Long.MAX_VALUE))))
                 .all()
                 .get();
     }
@@ -309,17 +382,7 @@ class SinkIT {
         settings.put("consumer.override.metadata.max.age.ms", "500");
         settings.put("errors.deadletterqueue.context.headers.enable", "true");
         settings.putAll(further);
-        create(name, settings);
-    }
-
-    private static void create(String name, Map<String, String> settings) throws Exception {
-        deployment.await(
-                "connector " + name,
-                () -> deployment
-                                        .rest("PUT", "/connectors/" + name + "/config", settings)
-                                        .statusCode()
-                                / 100
-                        == 2);
+        deployment.createConnector(name, settings);
     }
 
     private static String workerLog() throws Exception {
@@ -347,17 +410,6 @@ class SinkIT {
     }
 
     private static List<ConsumerRecord<String, String>> letters(String name, int count) throws Exception {
-        List<ConsumerRecord<String, String>> letters = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                Map.of("bootstrap.servers", Deployment.BROKER, "auto.offset.reset", "earliest"),
-                new StringDeserializer(),
-                new StringDeserializer())) {
-            consumer.assign(List.of(new TopicPartition(name + "-refused", 0)));
-            deployment.await("the dead letters", () -> {
-                consumer.poll(Duration.ofMillis(100)).forEach(letters::add);
-                return letters.stream().map(ConsumerRecord::value).distinct().count() >= count;
-            });
-        }
-        return letters;
+        return deployment.read(name + "-refused", values -> values.distinct().count() >= count);
     }
 }

@@ -1,0 +1,58 @@
+package io.surety.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the source resumes.
+ *
+ * @param from the first window_end to write, or null for the newest
+ * @param taskId of the task that it counts in
+ * @param base see {@link Layout#base}. Its digest is empty if that is not known.
+ */
+record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullable Base base) {
+    private static final String BASE_DIGEST = "base_digest";
+    private static final String TOPIC = "topic";
+    private static final String KEYS = "keys";
+    private static final String HAS_ALL_KEYS = "has_all_keys";
+
+    static SourceOffset of(@Nullable Map<String, Object> stored, Settings settings) {
+        if (stored == null) {
+            return new SourceOffset(settings.from(), null, null);
+        }
+        long from = ((Number) Objects.requireNonNull(stored.get(SuretySourceTask.FROM))).longValue();
+        String taskId = stored.get(SuretySourceTask.TASK_ID) instanceof String id ? id : null;
+        if (!settings.byRow() || !(stored.get(SuretySourceTask.BASE) instanceof Number base)) {
+            return new SourceOffset(from, taskId, null);
+        } else if (!stored.getOrDefault(TOPIC, settings.topic()).equals(settings.topic())) {
+            // A new topic has none of the base's rows.
+            return new SourceOffset(base.longValue(), taskId, null);
+        }
+        return new SourceOffset(
+                from,
+                taskId,
+                new Layout.Base(
+                        base.longValue(),
+                        stored.getOrDefault(BASE_DIGEST, "").toString(),
+                        stored.getOrDefault(KEYS, TopicKeys.NONE).toString(),
+                        stored.getOrDefault(HAS_ALL_KEYS, false).equals(true)));
+    }
+
+    Map<String, Object> toMap(String topic) {
+        Map<String, Object> fields = new HashMap<>(Map.of(
+                SuretySourceTask.FROM,
+                Objects.requireNonNull(from),
+                SuretySourceTask.TASK_ID,
+                Objects.requireNonNull(taskId)));
+        if (base != null) {
+            fields.put(SuretySourceTask.BASE, base.windowEnd());
+            fields.put(BASE_DIGEST, base.digest());
+            fields.put(TOPIC, topic);
+            fields.put(KEYS, base.keys());
+            fields.put(HAS_ALL_KEYS, base.hasAllKeys());
+        }
+        return fields;
+    }
+}
