@@ -9,6 +9,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,16 @@ final class Conversion {
         byte[] bytes = Originals.valueOf(record);
         if (value != null) {
             RecordText text = RecordText.of(value, record.valueSchema(), form.format(), defaults);
-            return checked(text, value, record.valueSchema(), bytes, form.stages(), stream);
+            return checked(
+                    text, value, record.valueSchema(), bytes, form.stages().value(), form.stages(), stream);
         }
-        OwnJson own = OwnJson.of(bytes);
+        OwnJson own = OwnJson.of(bytes, form.stages().value().parsing());
         if (own != null && (own.hasMore() || !form.stages().meantNull(own))) {
             throw refusal("the record is no tombstone, but its converter or a transform left it with no value. To"
                     + " delete a key, the field that is extracted must be there, and null");
+        } else if (own != null && form.stages().takesKeyFromValue()) {
+            requireFit(
+                    own, stream.keyColumns().stream().map(stream.columns()::get).toList(), form.stages(), stream);
         }
         return null;
     }
@@ -40,22 +45,39 @@ final class Conversion {
             Object converted,
             @Nullable Schema schema,
             byte @Nullable [] bytes,
+            Stages.Side side,
             Stages stages,
             StreamSchema stream) {
-        OwnJson own = bytes == null || isVerbatim(converted, bytes) ? null : OwnJson.of(bytes);
+        OwnJson own = bytes == null || side.parsing().kind() == Parsing.Kind.PLAIN || isVerbatim(converted, bytes)
+                ? null
+                : OwnJson.of(bytes, side.parsing());
         if (bytes == null || own == null) {
-            return text;
-        } else if (!stages.transforms()
+            return isObjectOverLines(text)
+                    ? new RecordText(text.format(), JsonText.firstOnOneLine(text.bytes()))
+                    : text;
+        } else if (!side.transformed()
                 && schema == null
-                && !own.isEnvelope()
+                && !own.hasSchema()
                 && !own.payload().isString()) {
-            return new RecordText(TextReader.Format.NDJSON, bytes);
+            return new RecordText(TextReader.Format.NDJSON, own.hasMore() ? bytes : JsonText.firstOnOneLine(bytes));
         } else if (own.hasMore()) {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }
-        requireFit(own, stages, stream);
+        requireFit(own, stream.columns(), stages, stream);
         return text;
+    }
+
+    /** A reader of lines cannot look ahead, and takes an unindented object inside another for the next row. */
+    private static boolean isObjectOverLines(RecordText text) {
+        byte[] bytes = text.bytes();
+        for (int at = 0; text.format() == TextReader.Format.NDJSON && at < bytes.length - 1; at++) {
+            if (bytes[at] == '\n') {
+                OwnJson json = OwnJson.of(bytes, Parsing.PLAIN);
+                return json != null && !json.hasMore() && json.payload().isObject();
+            }
+        }
+        return false;
     }
 
     private static boolean isVerbatim(Object value, byte[] bytes) {
@@ -64,9 +86,9 @@ final class Conversion {
                 : value instanceof String text && text.equals(new String(bytes, UTF_8));
     }
 
-    private static void requireFit(OwnJson own, Stages stages, StreamSchema stream) {
+    private static void requireFit(OwnJson own, List<Column> columns, Stages stages, StreamSchema stream) {
         for (OwnJson.Misfit misfit : own.misfits()) {
-            if (stream.columns().stream().anyMatch(column -> mayHarm(misfit, column, stages, stream))) {
+            if (columns.stream().anyMatch(column -> mayHarm(misfit, column, stages, stream))) {
                 throw refusal(
                         "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
                                 .formatted(misfit.sent(), misfit.field(), misfit.made()));

@@ -13,7 +13,7 @@ import tools.jackson.databind.node.MissingNode;
 
 /**
  * Tells whether a value that equals its schema's default was sent. JsonConverter and Connect's transforms put the default
- * for a null unless told not to, and a task cannot see its worker's settings. So the record's own JSON decides.
+ * for a null unless told not to. So the record's own JSON decides.
  */
 final class Defaults {
     private final SinkRecord record;
@@ -32,7 +32,7 @@ final class Defaults {
     /** Whether a default may stand for a null in its key. */
     static boolean mayFillKeyOf(SinkRecord record, Stages stages) {
         byte[] bytes = Originals.keyOf(record);
-        OwnJson own = OwnJson.of(bytes);
+        OwnJson own = OwnJson.of(bytes, stages.key().parsing());
         return own != null
                 ? own.needsDefault()
                 : bytes != null && !stages.keepKeyNulls() && mayBeFilled(record.keySchema(), record.key());
@@ -53,9 +53,9 @@ final class Defaults {
         }
         if (!parsed) {
             parsed = true;
-            own = OwnJson.of(bytes);
+            own = OwnJson.of(bytes, stages.value().parsing());
             // A transform may have moved or renamed the field, which matters only if some default was put in.
-            lacksNothing = own != null && own.isEnvelope() && !own.needsDefault();
+            lacksNothing = own != null && own.hasSchema() && !own.needsDefault();
         }
         JsonNode there = own == null || stages.mayHaveMoved(field)
                 ? MissingNode.getInstance()

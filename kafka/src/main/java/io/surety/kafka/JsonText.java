@@ -2,10 +2,12 @@ package io.surety.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
@@ -37,6 +39,22 @@ final class JsonText {
             }
         }
         return elements;
+    }
+
+    /** The first value, in UTF-8. */
+    static byte[] firstOnOneLine(byte[] json) {
+        ByteArrayOutputStream line = new ByteArrayOutputStream(json.length);
+        try (JsonParser parser = JsonMapper.shared().createParser(json);
+                JsonGenerator out = JsonMapper.shared().createGenerator(line)) {
+            do {
+                if (parser.nextToken().isNumeric()) {
+                    out.writeNumber(parser.getString());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+            } while (!parser.streamReadContext().inRoot());
+        }
+        return line.toByteArray();
     }
 
     /** Moves past the current value. */

@@ -5,6 +5,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,7 +17,7 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * A key or value as Kafka has it, if that is JSON. It shows what JsonConverter and transforms lose without a word.
  *
- * @param schema in JsonConverter's form; missing unless the JSON is that converter's envelope
+ * @param schema in JsonConverter's form; missing if that converter is given none
  * @param hasMore whether anything follows the first JSON value, which is all that the converter reads
  */
 record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
@@ -27,11 +28,13 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
 
     /** A value that does not fit the type that the converter gives it, and what that makes of it. */
     record Misfit(String field, JsonNode sent, @Nullable Object made) {
-        /** How far off it is, if it was only rounded to a double. */
+        /** How far off it is, if it was only rounded to a float or double. */
         @Nullable
         BigDecimal rounding() {
-            return made instanceof Double near && Double.isFinite(near)
-                    ? BigDecimal.valueOf(near)
+            return (made instanceof Double || made instanceof Float)
+                            && sent.isNumber()
+                            && Double.isFinite(((Number) made).doubleValue())
+                    ? new BigDecimal(made.toString())
                             .subtract(sent.decimalValue(), MathContext.DECIMAL64)
                             .abs()
                     : null;
@@ -39,22 +42,31 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
     }
 
     /** Null if only its converter can read it. */
-    static @Nullable OwnJson of(byte @Nullable [] bytes) {
+    static @Nullable OwnJson of(byte @Nullable [] bytes, Parsing parsing) {
+        boolean mayBeBinary = parsing.kind() != Parsing.Kind.JSON;
         // Binary numbers, and what a schema registry frames, begin with a zero. They could pass for UTF-32.
-        if (bytes == null || (bytes.length > 0 && bytes[0] == 0)) {
+        if (bytes == null || (mayBeBinary && bytes.length > 0 && bytes[0] == 0)) {
             return null;
         }
         try (JsonParser parser = EXACT.createParser(bytes)) {
             JsonNode first = parser.nextToken() == null ? MissingNode.getInstance() : EXACT.readTree(parser);
-            boolean hasMore = hasMore(parser);
-            if (first.has("schema") && first.has("payload")) {
+            boolean hasMore = !(first.isContainer()
+                            && isPadding(bytes, parser.currentLocation().getByteOffset()))
+                    && hasMore(parser);
+            if (parsing.envelopes() && first.has("schema") && first.has("payload")) {
                 return new OwnJson(first.path("schema"), first.path("payload"), hasMore);
             }
             // Binary data may begin with a digit by chance.
-            return first.isNumber() && hasMore ? null : new OwnJson(MissingNode.getInstance(), first, hasMore);
+            return mayBeBinary && first.isNumber() && hasMore ? null : new OwnJson(parsing.schema(), first, hasMore);
         } catch (JacksonException _) {
             return null;
         }
+    }
+
+    /** Whether the rest is only what programs end a text with. */
+    private static boolean isPadding(byte[] bytes, long from) {
+        return from >= 0
+                && IntStream.range((int) from, bytes.length).allMatch(at -> "\0,; \t\r\n".indexOf(bytes[at]) >= 0);
     }
 
     private static boolean hasMore(JsonParser parser) {
@@ -65,7 +77,7 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
         }
     }
 
-    boolean isEnvelope() {
+    boolean hasSchema() {
         return !schema.isMissingNode();
     }
 
@@ -130,7 +142,8 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
                 case "int16" -> number.shortValue();
                 case "int32" -> number.intValue();
                 case "int64" -> number.longValue();
-                case "float", "double" -> number;
+                case "float" -> number.floatValue();
+                case "double" -> number.doubleValue();
                 case "boolean" -> value.isBoolean() ? value : false;
                 case "string" -> value.isString() ? value : null;
                 case "" -> value.isNumber() ? (Object) number.doubleValue() : value;
@@ -140,11 +153,22 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
 
         boolean survives() {
             Object made = converted();
-            return made instanceof Number number
-                    ? value.isNumber()
-                            && Double.isFinite(number.doubleValue())
-                            && new BigDecimal(number.toString()).compareTo(value.decimalValue()) == 0
-                    : value.equals(made);
+            if (!(made instanceof Number number)) {
+                return value.equals(made);
+            } else if (!value.isNumber() || !Double.isFinite(number.doubleValue())) {
+                return false;
+            }
+            BigDecimal sent = value.decimalValue();
+            BigDecimal spelt = new BigDecimal(number.toString());
+            if (!schema.has("type")) {
+                // In a text column, 2.10 is not 2.1.
+                return spelt.toString().equals(sent.toString());
+            }
+            // A float's fraction may be printed with more digits than it needs.
+            return spelt.compareTo(sent) == 0
+                    || (sent.stripTrailingZeros().scale() > 0
+                            && new BigDecimal(number.doubleValue(), new MathContext(sent.precision())).compareTo(sent)
+                                    == 0);
         }
     }
 }

@@ -14,8 +14,7 @@ import tools.jackson.core.JsonPointer;
  *
  * @param keepNulls whether none puts a schema's default for a null
  * @param keepKeyNulls the same for a key
- * @param transforms whether there is any transform
- * @param foreign whether one is not Connect's own, and so may do anything
+ * @param foreign whether a transform is not Connect's own, and so may do anything
  * @param extracted the names, as a record may have them, on the way to a part that is put in place of the whole value
  * @param newNames those that fields are renamed to
  * @param backwards the transforms, last first
@@ -23,14 +22,21 @@ import tools.jackson.core.JsonPointer;
 record Stages(
         boolean keepNulls,
         boolean keepKeyNulls,
-        boolean transforms,
+        Side key,
+        Side value,
         boolean foreign,
         Set<String> extracted,
         Set<String> newNames,
         List<Transform> backwards) {
     static final String NULLS_SETTING = "replace.null.with.default";
     static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
-    static final Stages TRUSTED = new Stages(true, true, false, false, Set.of(), Set.of(), List.of());
+    static final Stages TRUSTED =
+            new Stages(true, true, Side.UNTOUCHED, Side.UNTOUCHED, false, Set.of(), Set.of(), List.of());
+
+    /** The way of keys, or of values. */
+    record Side(Parsing parsing, boolean transformed) {
+        static final Side UNTOUCHED = new Side(Parsing.UNKNOWN, false);
+    }
 
     /** What one transform does to the names of fields. Each rename is an old name and a new. */
     record Transform(String type, String field, String delimiter, List<List<String>> renames) {
@@ -74,14 +80,24 @@ record Stages(
             }
             transform.renames.forEach(rename -> newNames.add(rename.getLast()));
         }
+        boolean foreign = backwards.stream().anyMatch(transform -> !transform.type.startsWith("org.apache.kafka."));
         return new Stages(
                 keepNulls(settings, "value.converter", transforms, "Flatten$Value"),
                 keepNulls(settings, "key.converter", transforms, "Flatten$Key"),
-                !transforms.isEmpty(),
-                transforms.stream().anyMatch(stage -> !typeOf(settings, stage).startsWith("org.apache.kafka.")),
+                new Side(Parsing.of(settings, "key.converter"), foreign || has(backwards, "Key")),
+                new Side(Parsing.of(settings, "value.converter"), foreign || has(backwards, "$Value")),
+                foreign,
                 extracted,
                 newNames,
                 backwards);
+    }
+
+    boolean takesKeyFromValue() {
+        return has(backwards, "ValueToKey");
+    }
+
+    private static boolean has(List<Transform> transforms, String ending) {
+        return transforms.stream().anyMatch(transform -> transform.type.endsWith(ending));
     }
 
     /** The names of the fields that Connect's own transforms may bring to a column. */

@@ -53,7 +53,7 @@ public final class SuretySinkTask extends SinkTask {
             // Connect does not validate the settings that it has stored.
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
-        Settings settings = new Settings(Settings.ofSink(), given);
+        Settings settings = new Settings(Settings.ofSink(), Parsing.withConverters(given, reporter));
         Consumer<?, ?> consumer = consumerOf(context);
         Offsets offsets = new Offsets(consumer);
         LetterDates.renewIn(reporter);

@@ -201,8 +201,9 @@ public final class SuretySourceTask extends SourceTask {
                 settings.topic(),
                 Schema.STRING_SCHEMA,
                 settings.task(),
-                null,
-                null)));
+                Schema.STRING_SCHEMA,
+                // A filter of tombstones would drop the offset with the record.
+                "{}")));
     }
 
     private void fixStart(Settings settings, long from) throws InterruptedException {

@@ -60,7 +60,8 @@ final class Tombstone {
     private static String keyOf(SinkRecord record, StreamSchema table, Stages stages) {
         RecordText key = RecordText.of(
                 record.key(), record.keySchema(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
-        key = Conversion.checked(key, record.key(), record.keySchema(), Originals.keyOf(record), stages, table);
+        key = Conversion.checked(
+                key, record.key(), record.keySchema(), Originals.keyOf(record), stages.key(), stages, table);
         String text = new String(key.bytes(), UTF_8);
         if (record.key() instanceof byte[]
                 ? !Arrays.equals(text.getBytes(UTF_8), key.bytes())
@@ -70,7 +71,7 @@ final class Tombstone {
         text = text.startsWith("\uFEFF") ? text.substring(1) : text;
         String json = text.strip();
         if (json.startsWith("{") || json.startsWith("\"")) {
-            OwnJson parsed = OwnJson.of(json.getBytes(UTF_8));
+            OwnJson parsed = OwnJson.of(json.getBytes(UTF_8), Parsing.UNKNOWN);
             if (parsed == null || parsed.hasMore()) {
                 throw refusal("a tombstone's key is not JSON, though it begins as JSON does");
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,8 +24,10 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.transforms.Cast;
 import org.apache.kafka.connect.transforms.ExtractField;
 import org.apache.kafka.connect.transforms.Flatten;
+import org.apache.kafka.connect.transforms.HoistField;
 import org.apache.kafka.connect.transforms.ReplaceField;
 import org.apache.kafka.connect.transforms.Transformation;
+import org.apache.kafka.connect.transforms.ValueToKey;
 import org.junit.jupiter.api.Test;
 
 /** Records that have been through Connect's own JsonConverter and transforms. */
@@ -41,15 +44,39 @@ class ConversionTest {
             "transforms", "u", "transforms.u.type", ExtractField.Value.class.getName(), "transforms.u.field", "data");
     private static final String ROW = "{'ts':1,'dev':'a','load':5}";
 
-    private static SchemaAndValue convert(String json) {
+    private static SchemaAndValue convert(Map<String, String> settings, String side, String json) {
+        Map<String, Object> own = under(side + ".converter.", settings);
+        own.putIfAbsent(
+                "schemas.enable", own.containsKey("schema.content") || (json != null && json.startsWith("{'schema'")));
         try (JsonConverter converter = new JsonConverter()) {
-            converter.configure(Map.of("schemas.enable", json != null && json.startsWith("{'schema'")), false);
+            converter.configure(own, false);
             return converter.toConnectData("in", bytes(json));
         }
     }
 
     private static SinkRecord parsed(String key, String value) {
-        return Sink.record(bytes(key), bytes(value), convert(key), convert(value), 2000);
+        return transformed(Map.of(), key, value);
+    }
+
+    private static Map<String, Object> under(String prefix, Map<String, String> settings) {
+        return new AbstractConfig(new ConfigDef(), settings, false).originalsWithPrefix(prefix);
+    }
+
+    /** The settings, as names and values in turn, with JsonConverter named. */
+    private static Map<String, String> json(String... further) {
+        Map<String, String> settings = new HashMap<>();
+        List.of("key.converter", "value.converter").forEach(name -> settings.put(name, JsonConverter.class.getName()));
+        for (int index = 0; index < further.length; index += 2) {
+            settings.put(further[index], further[index + 1].replace('\'', '"'));
+        }
+        return settings;
+    }
+
+    /** Empty if the record is refused. With a key, it is for a table. */
+    private static List<String> saved(Map<String, String> settings, String key, String value) {
+        Sink sink = new Sink(key == null ? STREAM : TABLE, settings).put(transformed(settings, key, value));
+        assertThat(sink.letters).hasSize(sink.saved.isEmpty() ? 1 : 0);
+        return sink.saved;
     }
 
     private static SinkRecord raw(byte[] key, byte[] value) {
@@ -144,11 +171,12 @@ class ConversionTest {
 
     @SuppressWarnings("unchecked")
     private static SinkRecord transformed(Map<String, String> settings, String key, String value) {
-        Converted whole = (Converted) parsed(key, value);
+        Converted whole = (Converted) Sink.record(
+                bytes(key), bytes(value), convert(settings, "key", key), convert(settings, "value", value), 2000);
         SinkRecord record = whole;
-        for (String name : settings.get("transforms").split(",", -1)) {
-            Map<String, Object> own = new AbstractConfig(new ConfigDef(), settings, false)
-                    .originalsWithPrefix("transforms." + name + ".");
+        for (String name :
+                settings.containsKey("transforms") ? settings.get("transforms").split(",", -1) : new String[0]) {
+            Map<String, Object> own = under("transforms." + name + ".", settings);
             try (Transformation<SinkRecord> transform =
                     Utils.newInstance((String) own.get("type"), Transformation.class)) {
                 transform.configure(own);
@@ -158,6 +186,72 @@ class ConversionTest {
             }
         }
         return new Converted(whole.context(), record);
+    }
+
+    @Test
+    void oneObjectIsOneReadingHoweverItIsLaidOutOrEnded() {
+        String nested = "{'ts':1,'dev':'a','load':5,'limits':[\n{'ts':1,'dev':'fuse','load':3500}\n]}";
+        for (String value :
+                List.of(nested, ROW + "\0", ROW + ";\n", "\uFEFF" + ROW + ",", ROW.replaceAll("\\S", "$0\0"))) {
+            assertThat(saved(json(), null, value)).as(value).containsExactly("a@1000=5");
+        }
+        assertThat(new Sink(STREAM, Map.of()).put(raw(null, bytes(nested))).saved)
+                .containsExactly("a@1000=5");
+    }
+
+    @Test
+    void aSchemaIsWhereTheSettingsSayItIs() {
+        String schema =
+                "{'type':'struct','fields':[{'field':'ts','type':'float'},{'field':'dev','type':'string'},{'field':'load','type':'int32'}]}";
+        Map<String, String> fixed = json("value.converter.schema.content", schema);
+        assertThat(saved(fixed, null, ROW)).containsExactly("a@1000=5");
+        for (String load : List.of("3000000000", "41.7", "'41'")) {
+            assertThat(saved(fixed, null, ROW.replace("5", load))).as(load).isEmpty();
+        }
+        assertThat(saved(fixed, null, ROW.replace("1", "1790000030"))).isEmpty();
+        assertThat(saved(
+                        json("value.converter.schemas.enable", "false"),
+                        null,
+                        ROW.replace("5", "18446744073709551621,'schema':1,'payload':2")))
+                .isEmpty();
+    }
+
+    @Test
+    void textInARenamedDoubleIsNoZero() {
+        Map<String, String> renaming = json(
+                "transforms",
+                "r",
+                "transforms.r.type",
+                ReplaceField.Value.class.getName(),
+                "transforms.r.renames",
+                "w:load");
+        String value = withSchema("'int64'", "double", ROW).replace("'load'", "'w'");
+        assertThat(saved(renaming, null, value)).containsExactly("a@1000=5");
+        assertThat(saved(renaming, null, value.replace("5", "'5'"))).isEmpty();
+    }
+
+    @Test
+    void aTombstoneDeletesItsOwnKeyOrNone() {
+        assertThat(saved(json(), "12 Main St", null)).containsExactly("12 Main St@2000=deleted");
+        Map<String, String> settings = json(
+                "transforms", "h", "transforms.h.type", HoistField.Key.class.getName(), "transforms.h.field", "dev");
+        assertThat(saved(settings, "2.10", null)).isEmpty();
+        assertThat(saved(UNWRAP, "2.10", null)).containsExactly("2.10@2000=deleted");
+        settings.putAll(UNWRAP);
+        settings.putAll(Map.of(
+                "transforms", "k,u", "transforms.k.type", ValueToKey.class.getName(), "transforms.k.fields", "dev"));
+        assertThat(saved(settings, "'x'", "{'dev':6,'data':null}")).containsExactly("6@2000=deleted");
+        assertThat(saved(settings, "'x'", "{'dev':18446744073709551622,'data':null}"))
+                .isEmpty();
+    }
+
+    @Test
+    void aKeyThatWasNeverParsedIsNotJudgedAsJson() {
+        byte[] key = {'"', '"', 1, 1};
+        Sink sink = new Sink(TABLE, Map.of("key.converter", "org.apache.kafka.connect.converters.IntegerConverter"))
+                .put(Sink.record(
+                        key, null, new SchemaAndValue(Schema.INT32_SCHEMA, 0x22220101), SchemaAndValue.NULL, 2000));
+        assertThat(sink.saved).containsExactly(0x22220101 + "@2000=deleted");
     }
 
     @Test

@@ -62,7 +62,9 @@ class SourceTaskTest {
                 new Class<?>[] {TransactionContext.class},
                 (_, method, _) -> calls.add(method.getName()));
         start = "\"first\"";
-        committed = new HashMap<>(firstRecord().sourceOffset());
+        SourceRecord aborted = firstRecord();
+        assertThat(aborted.value()).as("no tombstone, which a filter may drop").isNotNull();
+        committed = new HashMap<>(aborted.sourceOffset());
         assertThat(committed).containsEntry(SuretySourceTask.FROM, Long.MIN_VALUE);
         assertThat(firstRecord().value()).asString().contains("\"window_end\":100");
         assertThat(calls).containsExactly("abortTransaction", "commitTransaction");
