@@ -35,3 +35,5 @@ The system tests and the audits were not run this way. They start real clusters 
 
 A later run failed `no_node_halts`: a node in a 70 s pause had exited with 129, which is SIGHUP. It died in the very second in which the shell that had put `.ci/run` in the background ended.
 The kernel sends SIGHUP and SIGCONT to a process group that is orphaned while a member is stopped, and a small trial showed that happening. Why `nohup` protected every process but this one was not found. Run CI in the foreground, or under `setsid`.
+
+The burst came back later (J77). The first batch now blocks the merger's own thread until all 200 have been read, so every round is in its queue before a second batch can leave, however the loops cut them. The bound is the same. The test of 25 at a time stays, as `mergesWhatComesWhileABatchIsOut`.

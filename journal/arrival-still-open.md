@@ -10,14 +10,12 @@ A meter sends `1` with id 1, and the node saves it and sends the PUBACK. In one 
 
 Paho and Mosquitto do so after a lost PUBCOMP and a failed reconnection. The node sees PUBLISH, PUBREL, a new connection, and the PUBLISH with DUP. A meter that got the PUBCOMP, and whose next equal pulse was lost on its first send, sends just that. The counts must be 1 and 2, and refusing would break the meter that keeps to the standard.
 
-## A resend after `remember` (B61)
-
-The node died after the bind, either before or after the save, and the partition has forgotten which. The refusal says that it may have counted, so it is not silent. A fix is possible: partitions would have to remember such seconds for as long as sessions last. `aResendThatComesAfterRememberIsSaved` is expected to fail.
-
 ## An equal reading in the same millisecond (J18)
 
-A resend cannot tell its own saved row from an equal one that came with its own time. A mark on stamped readings would, in a new format of partitions. `aResendDoesNotTakeAnEqualReadingForItsOwn` is expected to fail.
+A resend cannot tell its own saved row from an equal one that came with its own time. A mark on stamped readings would, in a new format of partitions. It would mend only half. If the reading with its own time comes second, it is a `duplicate` with no fault at all, since key and time are its identity. A reading with [other values](resend-after-remember.md) is now told apart.
+
+Asking the partition before the first send leaves the same gap between the question and the send. Giving no whole seconds would spare only devices whose clocks have no fractions. `aResendDoesNotTakeAnEqualReadingForItsOwn` is expected to fail.
 
 ## Full spaces for kept messages (J33)
 
-A refused message that cannot be kept must not be acknowledged, and 3.1.1 resends only on a new connection. Staying connected would instead fill the client's window. Shares for each client id would protect the others, but ids cost nothing. Nothing was built.
+A refused message that cannot be kept must not be acknowledged, and 3.1.1 resends only on a new connection. Staying connected would instead fill the client's window. Shares for each client id would protect the others, but ids cost nothing. So with a bounded disk, a device either waits or loses an acknowledged message, and it waits. `KeptMessagesTest.aDeviceThatSendsOneAtATimeGetsPastAFullSpace` is expected to fail.

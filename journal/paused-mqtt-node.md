@@ -15,3 +15,15 @@ The first try took that empty read for a sign of life, so no keep-alive ever ran
 **Cost.** For 2 s after a stall, a persistent client that has only just connected cannot connect again at that node. A stall of under half a second, or a delay in the network, is not seen.
 
 **Tests.** In `MqttSessionsTest`, `aConnectThatWaitedOutAPauseYieldsToALaterOne`, `aMessageThatWaitedUntilItsSessionWasForgottenIsNotSaved` and `aClientThatSeemsSilentIsStillRead` failed before.
+
+## The last message
+
+A message that was in hand when the node paused woke with its 10 s used up, so its first failed attempt was its last. It was then only counted as a failed request. That fits the 459, though that run left no trace to prove it.
+
+**Fix.** At QoS 0, no wait counts for more than 2.5 s of the 10 (`TimeTried`). A message that is given up all the same is kept, as `unavailable`, before its device is disconnected.
+
+Trying for ever was rejected: one dead partition would fill the node's room for messages, and a device would stay with a node that is cut off. Such a node cannot keep a message either, and one that has no memory for it only counts it.
+
+**Cost.** A device at QoS 0 may be disconnected some seconds later.
+
+**Tests.** `aMessageAtQos0IsTriedAgainAfterAPauseLongerThanItsPatience` and `aMessageAtQos0ThatIsGivenUpIsKept` failed before. The first script counted 460 of 460.

@@ -8,6 +8,6 @@
 
 **Cost.** Such messages take three commits, are not gathered in rounds, and wait while their group is down.
 
-**Still open.** A new token still means a new session. Naming sessions by role needs a second name for a client whose id another token is using, and a look-up of the names that 0.3.0 stored, in other groups. It was designed, and not built for lack of time.
+[A new token](resend-under-a-new-token.md) was mended later.
 
-**Tests.** `MqttSessionsTest.aResendCountsOnceThoughItsMappingHasChanged`. `SessionNamesTest` is expected to fail.
+**Tests.** `MqttSessionsTest.aResendCountsOnceThoughItsMappingHasChanged`.

@@ -8,8 +8,26 @@
 
 **Fix.** The node owes the ending, and tries it until it is committed (`OwedEndings`). It carries the time of its CONNECT, so it cannot clean a later connection. A close carries the new expiry.
 
-**Still open.** If that node dies first, or the client resumes elsewhere sooner, the session lives on. Withholding the CONNACK would close that, but would shut out devices with their own times while the sessions are down. `aCleanStartHoldsThoughItsNodeNeverReachesTheSessions` is expected to fail.
+**Left open at first.** If that node dies first, or the client resumes elsewhere sooner, the session lives on. Withholding the CONNACK would close that, but would shut out devices with their own times while the sessions are down.
 
 **Cost.** Format 2 of the sessions. A node holds up to 131,072 endings, and past that gives no early CONNACK.
 
 **Tests.** In `MqttSessionsTest`, `aCleanStartThatWasAcceptedWithNoMajorityEndsTheSessionLater` and `aDisconnectCanEndTheSession` failed before.
+
+## The CONNACK now waits
+
+Take a meter with a PUBREC for id 1. In one history it is welcomed with a Clean Session by a node that reaches no other, and that dies. It then sends a new, equal pulse with id 1 elsewhere. In the other, its PUBREC was lost and it resends. The living nodes have the same state and get the same bytes, and the counts must be 2 and 1. So no scheme can welcome it there and be right.
+
+| option | why not |
+| --- | --- |
+| Log the ending in the control group instead | On three nodes both groups are down together, as in the test that found this. A crowd of reconnections would also flood the control log. |
+| Leave it with a second group of sessions | The same, and every resumption would need two groups. |
+| Write it to the node's disk | The client resumes elsewhere first. |
+| Go by the DUP flag | The first send of the new pulse can be lost too. |
+| **Send the CONNACK once the ending is committed** | Chosen. The manual never promised a connection without a majority. |
+
+**Cost.** Where any mapping has `time: arrival`, a clean client cannot connect while its group of sessions has no majority, even if its readings have their own times. It is disconnected after 10 s. Those that are connected carry on. Opens pass a low disk, so that this does not stop them too.
+
+With no such mapping, a clean client is still welcomed at once and its ending owed. To lose a reading now takes a mapping that is removed, a node that dies before it has paid, and the mapping's return.
+
+**Tests.** `aCleanStartIsAcceptedOnlyOnceEveryNodeWouldKnowOfIt` failed before. The tests of an early welcome now run with no such mapping. The first script and its control pass.

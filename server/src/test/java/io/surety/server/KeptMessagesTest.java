@@ -1,5 +1,6 @@
 package io.surety.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -348,5 +349,15 @@ class KeptMessagesTest {
         client.publish(1, CSV, "ts,home,load\n" + "-1,1,1\n1,1,1\n".repeat(5_000));
         assertThat(nextAnswer()).isEqualTo("PUBACK 1");
         assertThat(kept().getFirst().get("rejections").size()).isEqualTo(5_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a message that cannot be kept is not acknowledged", withExceptions = AssertionError.class)
+    void aDeviceThatSendsOneAtATimeGetsPastAFullSpace() throws Exception {
+        gateway.kept.hasRoom = space -> completedFuture(space.displacing());
+        client.publish(1, CSV, "x");
+        // Answers come in order. Such a device would never send this one.
+        client.publish(2, CSV, GOOD);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
     }
 }

@@ -1,5 +1,7 @@
 package io.surety.simulation;
 
+import io.surety.api.MqttSessions.Status;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
@@ -196,6 +198,25 @@ class SessionGroupsTest {
         assertThat(stamps.getLast().rows()).isEqualTo(rows(0xF0));
         assertThat(stamps.getLast().timeMs()).isGreaterThan(firstMs + 30_000);
         simulation.requireNoHalt();
+    }
+
+    @Test
+    void theStatusSaysWhenAGroupIsFull() {
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+            cluster.machine(node).setHeapBytes(192 << 20);
+            cluster.restart(node);
+        }
+        cluster.awaitServing();
+        Bind bind = new Bind(new Packet(1, 1, 42, false), new Wish(7, rows(1), List.of(), 0), false);
+        List<Step> crowd = LongStream.range(0, 10_000)
+                .<Step>mapToObj(client -> new InSession(new Caller(new Connection(client, 1, 3_600_000), 1, 1), bind))
+                .toList();
+        assertThat(cluster.simulation().await(cluster.gateway(0).sessions().take(0, crowd))).contains(Status.FULL);
+        cluster.simulation().runFor(1_000);
+        assertThat(cluster.status(1).decisions())
+                .filteredOn(decision -> decision.toString().contains("sessions is full"))
+                .hasSize(1);
     }
 
     private static BitSet rows(long bits) {

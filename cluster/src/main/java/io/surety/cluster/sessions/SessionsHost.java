@@ -1,5 +1,8 @@
 package io.surety.cluster.sessions;
 
+import io.surety.control.view.ControlView;
+import io.surety.control.ControlCalls;
+import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Step;
@@ -20,12 +23,14 @@ public final class SessionsHost extends SideHost {
     private static final int HEAP_PARTS = 8;
 
     private static final long INQUEST_PERIOD_MS = 3_000;
+    private static final long NOTICE_PERIOD_MS = 600_000;
 
     private final HeapBudget heap;
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
     private CompletableFuture<List<Reply>> inquest = CompletableFuture.completedFuture(List.of());
     private long chargedBytes;
+    private long nextNoticeMs = Long.MIN_VALUE;
 
     /** Called on the main loop. */
     public SessionsHost(
@@ -39,10 +44,23 @@ public final class SessionsHost extends SideHost {
             if (!steps.stream().allMatch(Open.class::isInstance)) {
                 DiskWatch.requireRoom(group.status());
             }
-            return propose(requireClusterTimeMs(), steps);
+            return propose(requireClusterTimeMs(), steps).thenApply(replies -> {
+                if (replies.contains(Status.FULL)) {
+                    sayFull(services.control(), entry);
+                }
+                return replies;
+            });
         });
         repeatUntilDeleted(SessionMachine.SWEEP_PERIOD_MS, this::upkeep);
         repeatUntilDeleted(INQUEST_PERIOD_MS, () -> settleDoubts(inquests));
+    }
+
+    private void sayFull(ControlView control, SideGroup entry) {
+        long nowMs = links.platform().clock().monotonicMs();
+        if (nowMs >= nextNoticeMs) {
+            nextNoticeMs = nowMs + NOTICE_PERIOD_MS;
+            var _ = Async.call(links.platform().mainLoop(), () -> control.edit(ControlCalls.SESSIONS_FULL, entry.title()));
+        }
     }
 
     private void settleDoubts(Inquests inquests) {
