@@ -1,7 +1,5 @@
 package io.surety.simulation;
 
-import io.surety.api.MqttSessions.Status;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
@@ -15,6 +13,7 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
+import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
 import io.surety.api.Redundancy;
@@ -28,6 +27,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The times that MQTT sessions have given outlive their nodes. */
@@ -212,7 +212,8 @@ class SessionGroupsTest {
         List<Step> crowd = LongStream.range(0, 10_000)
                 .<Step>mapToObj(client -> new InSession(new Caller(new Connection(client, 1, 3_600_000), 1, 1), bind))
                 .toList();
-        assertThat(cluster.simulation().await(cluster.gateway(0).sessions().take(0, crowd))).contains(Status.FULL);
+        assertThat(cluster.simulation().await(cluster.gateway(0).sessions().take(0, crowd)))
+                .contains(Status.FULL);
         cluster.simulation().runFor(1_000);
         assertThat(cluster.status(1).decisions())
                 .filteredOn(decision -> decision.toString().contains("sessions is full"))

@@ -1,15 +1,15 @@
 package io.surety.cluster.sessions;
 
-import io.surety.control.view.ControlView;
-import io.surety.control.ControlCalls;
-import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.SideHost;
 import io.surety.consensus.Group;
+import io.surety.control.ControlCalls;
 import io.surety.control.catalog.SideGroup;
+import io.surety.control.view.ControlView;
 import io.surety.dataflow.load.DiskWatch;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
@@ -59,7 +59,8 @@ public final class SessionsHost extends SideHost {
         long nowMs = links.platform().clock().monotonicMs();
         if (nowMs >= nextNoticeMs) {
             nextNoticeMs = nowMs + NOTICE_PERIOD_MS;
-            var _ = Async.call(links.platform().mainLoop(), () -> control.edit(ControlCalls.SESSIONS_FULL, entry.title()));
+            var _ = Async.call(
+                    links.platform().mainLoop(), () -> control.edit(ControlCalls.SESSIONS_FULL, entry.title()));
         }
     }
 

@@ -180,7 +180,12 @@ public final class ControlReplica {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
-        office.serve(ControlCalls.SESSIONS_FULL, group -> controller().edit(draft -> draft.record("held back messages with time: arrival", group + " is full; give the nodes more heap")));
+        office.serve(
+                ControlCalls.SESSIONS_FULL,
+                group -> controller()
+                        .edit(draft -> draft.record(
+                                "held back messages with time: arrival",
+                                group + " is full; give the nodes more heap")));
         office.serve(JoinCalls.JOIN, request -> controller().join(request));
         // Unlike a barrier, this needs no agreement on the time.
         office.serve(ControlCalls.PROVE_LEAD, _ -> controller().editMembers(_ -> {}));
