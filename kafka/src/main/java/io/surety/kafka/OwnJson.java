@@ -81,14 +81,19 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
         return !schema.isMissingNode();
     }
 
-    /** Whether it is null, or has a null that is reached through fields of these names alone. */
-    boolean hasNullVia(Set<String> names) {
-        return hasNullVia(payload, names);
+    /** Whether it is null, or has a null that is reached through fields with names of each set in turn. */
+    boolean hasNullVia(List<Set<String>> steps) {
+        return payload.isNull() || hasNullVia(payload, steps);
     }
 
-    private static boolean hasNullVia(JsonNode value, Set<String> names) {
-        return value.isNull()
-                || names.stream().anyMatch(name -> value.has(name) && hasNullVia(value.path(name), names));
+    private static boolean hasNullVia(JsonNode value, List<Set<String>> steps) {
+        return !steps.isEmpty()
+                && steps.getFirst().stream()
+                        .filter(value::has)
+                        .map(value::path)
+                        .anyMatch(inner -> inner.isNull()
+                                || hasNullVia(inner, steps)
+                                || hasNullVia(inner, steps.subList(1, steps.size())));
     }
 
     /** Whether it lacks a value for which its schema has a default. */

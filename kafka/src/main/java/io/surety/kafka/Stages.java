@@ -1,5 +1,6 @@
 package io.surety.kafka;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import tools.jackson.core.JsonPointer;
  * @param keepNulls whether none puts a schema's default for a null
  * @param keepKeyNulls the same for a key
  * @param foreign whether a transform is not Connect's own, and so may do anything
- * @param extracted the names, as a record may have them, on the way to a part that is put in place of the whole value
+ * @param extracted the names, as a record may have them, on the way to each part that is put in place of the whole value
  * @param newNames those that fields are renamed to
  * @param backwards the transforms, last first
  */
@@ -25,13 +26,13 @@ record Stages(
         Side key,
         Side value,
         boolean foreign,
-        Set<String> extracted,
+        List<Set<String>> extracted,
         Set<String> newNames,
         List<Transform> backwards) {
     static final String NULLS_SETTING = "replace.null.with.default";
     static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
     static final Stages TRUSTED =
-            new Stages(true, true, Side.UNTOUCHED, Side.UNTOUCHED, false, Set.of(), Set.of(), List.of());
+            new Stages(true, true, Side.UNTOUCHED, Side.UNTOUCHED, false, List.of(), Set.of(), List.of());
 
     /** The way of keys, or of values. */
     record Side(Parsing parsing, boolean transformed) {
@@ -69,14 +70,17 @@ record Stages(
     static Stages of(Map<String, String> settings) {
         List<String> transforms =
                 items(settings, "transforms").map(name -> "transforms." + name).toList();
-        Set<String> extracted = new HashSet<>();
+        List<Set<String>> extracted = new ArrayList<>();
         Set<String> newNames = new HashSet<>();
         List<Transform> backwards = transforms.reversed().stream()
                 .map(stage -> new Transform(settings, stage))
                 .toList();
         for (Transform transform : backwards) {
+            if (transform.type.endsWith("ExtractField$Value")) {
+                extracted.addFirst(new HashSet<>());
+            }
             if (!transform.type.endsWith("$Key")) {
-                transform.addEarlier(extracted);
+                extracted.forEach(transform::addEarlier);
             }
             transform.renames.forEach(rename -> newNames.add(rename.getLast()));
         }

@@ -115,6 +115,21 @@ class ConversionTest {
     }
 
     @Test
+    void aNullCountsOnlyWhereItIsExtracted() {
+        Map<String, String> twice = new HashMap<>(UNWRAP);
+        twice.putAll(Map.of(
+                "transforms",
+                "u,v",
+                "transforms.v.type",
+                ExtractField.Value.class.getName(),
+                "transforms.v.field",
+                "row"));
+        assertThat(saved(twice, "'a'", "{'data':{'other':1},'row':null}")).isEmpty();
+        assertThat(saved(twice, "'a'", "{'data':{'row':null},'row':1}")).containsExactly("a@2000=deleted");
+        assertThat(saved(twice, "'a'", "{'data':null}")).containsExactly("a@2000=deleted");
+    }
+
+    @Test
     void anExtractedNullDeletesItsKey() {
         Sink sink = new Sink(TABLE, UNWRAP).put(unwrapped("{'before':" + ROW + ",'data':null}"), unwrapped(null));
         assertThat(sink.saved).containsExactly("a@2000=deleted", "a@2000=deleted");
