@@ -19,3 +19,7 @@ Asking the partition before the first send leaves the same gap between the quest
 ## Full spaces for kept messages (J33)
 
 A refused message that cannot be kept must not be acknowledged, and 3.1.1 resends only on a new connection. Staying connected would instead fill the client's window. Shares for each client id would protect the others, but ids cost nothing. So with a bounded disk, a device either waits or loses an acknowledged message, and it waits. `KeptMessagesTest.aDeviceThatSendsOneAtATimeGetsPastAFullSpace` is expected to fail.
+
+## A held-up copy of a `future` row (J20)
+
+This concerns readings with their own times. [Two histories](future-that-counts.md#senders-that-carry-nothing) show that a held-up copy and an honest resend are the same bytes. At QoS 0 neither can be asked for again, and refusing both would turn away a timely reading. `MqttTest.aHeldUpCopyAtQos0OfARowThatWasFutureDoesNotCount` is expected to fail.

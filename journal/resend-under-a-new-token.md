@@ -20,4 +20,4 @@ The sessions of 0.3.0 lie in other groups. A connection looks there first, stays
 
 **Not covered.** A device that goes back to its old token within a day finds that session as it left it. An old connection is not shut out by one with another token. A token that changes at the very upgrade finds no session.
 
-**Tests.** `MqttTokensTest` replaces a test of the names alone.
+**Tests.** `MqttTokensTest` replaces a test of the names alone. Three of its cases fail without the copy. The first script counts 1.

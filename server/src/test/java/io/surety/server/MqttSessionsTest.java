@@ -518,6 +518,7 @@ class MqttSessionsTest {
         connect(false);
         client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
         assertThat(client.readAck().reasonCode()).isZero();
+        assertThat(gateway.kept.read(0, Long.MAX_VALUE).join()).isEmpty();
         assertThat(gateway.saved).as("saved by the resend").hasSize(firstWasSaved ? 0 : 1);
     }
 
@@ -715,5 +716,18 @@ class MqttSessionsTest {
         client.publish(1, "meter", "1,1");
         expect(MqttMessageType.PUBACK);
         assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void aResendThatConflictsWithItsFirstSendKeepsItsId() throws Exception {
+        leaveBeforeTheVerdict();
+        gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+        gateway.mapBy("{topic: meter, csv: [home, _], set: {load: 2}, time: arrival}");
+        gateway.streamsVersion.incrementAndGet();
+        for (int lostPubrecs = 0; lostPubrecs < 2; lostPubrecs++) {
+            resend("1,1");
+            hangUp();
+        }
+        assertThat(loadsByTime(1)).containsExactly(1L);
     }
 }

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MqttTest {
@@ -456,5 +457,16 @@ class MqttTest {
         client.publish(1, CSV, reading(1) + "1,2,3\n".repeat(10_000));
         assertThat(client.readAck().reasonCode()).isEqualTo(MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID.byteValue());
         assertThat(gateway.saved).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like a new send, and cannot be sent back", withExceptions = AssertionError.class)
+    void aHeldUpCopyAtQos0OfARowThatWasFutureDoesNotCount() throws IOException {
+        gateway.onceFuture.add(List.of(1_000L, 1L));
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(1).getBytes(UTF_8));
+        client.publish(1, CSV, reading(2));
+        client.readAck();
+        assertThat(gateway.saved).containsOnlyKeys(List.of(1_000L, 2L));
     }
 }

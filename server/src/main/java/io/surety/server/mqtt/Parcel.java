@@ -378,9 +378,10 @@ final class Parcel {
                 }
             }
             if (bound) {
-                visit.publication().savedByStamp |= Arrays.stream(timeless())
-                        .map(reading -> chunk.rowOfReading()[reading])
-                        .anyMatch(row -> !missed.get(row) && !refused.get(row));
+                visit.publication().savedByStamp |= leftInDoubt
+                        || Arrays.stream(timeless())
+                                .map(reading -> chunk.rowOfReading()[reading])
+                                .anyMatch(row -> !missed.get(row) && !refused.get(row));
             }
             if (missed.isEmpty()) {
                 Verdicts all = settled.build(rowsInMessage);

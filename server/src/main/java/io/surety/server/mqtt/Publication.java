@@ -19,7 +19,7 @@ final class Publication {
     /** See {@link ClientSession#holdsIdOf}. */
     boolean holdsId;
 
-    /** Whether a row of it is saved under a time that it was given. */
+    /** Whether a row of it may be saved under a time that it was given. */
     boolean savedByStamp;
 
     /** Why an earlier send of it was kept, or else empty. */
