@@ -12,3 +12,9 @@
 No limit, duration or audit seed changed. The price is a longer run.
 
 Still timed against the wall: one test in `LoadingFilesTest`, `doesNotResendToABusyNode`, and two browser tests. They only have more idle cores now. Ports 9500, 9600 and 10500 are still fixed; they lie below the range that the kernel hands out, and no two stages share one.
+
+## Random graphs, with cuts and power loss
+
+`audit.graphs` had holds, tables, joins, webhooks and a restore, but ran on loopback, so it could only kill and pause. The fault audit had cuts and disks, but none of those features. Teaching the fault audit's checker about holds and joins would have written the brute force a second time. So the graphs moved onto the fault audit's nodes, and lost their own code for processes. They now need root.
+
+Seeds 1 to 4 passed on four busy cores, in 298 to 342 s. CI runs 1 and 2, with both compilers. QoS 2 sessions are in neither audit yet.
