@@ -15,3 +15,7 @@ So plans have version 3, and the upgrade writes a `fault` into a wrong one. Its 
 Rows are published as changes. A sound plan whose state was wrong, through a [shared index](filters-that-print-alike.md) or a [hidden failure](a-count-of-zero.md), would send right changes to readers with wrong rows. `restatedAfter` makes the first result after the upgrade a base, with no changes beside it.
 
 **Test.** `EdgeGraphsTest.storedPlansFailAloudOnlyIfTheyAreWrong` runs plans that the released 0.3.0 compiled. Restating and old checkpoints have no test here yet. They were tried once on three real nodes: 0.3.0 had 98 of 100 outlier results wrong, and after the upgrade all 30 were right, for a reader from before it and one from after. A hidden division by zero failed its reader from the first new result.
+
+## It failed a sound task
+
+An independent test of the upgrade had two `INTEGRAL`s with one interval, and read one. Both keep the same rows, yet the task failed, since the review counted aggregates. It now counts the different ways in which they keep rows: by gap, filter, and any value that may be missing. `PlanReviewTest` shows it. An unread one that keeps only fewer rows is still taken for a fault.

@@ -12,6 +12,24 @@ public final class Spaces {
         return !text.isEmpty() && (isSpace(text.charAt(0)) || isSpace(text.charAt(text.length() - 1)));
     }
 
+    /** Where text[from, to) starts without its leading spaces. */
+    public static int skipSpaces(char[] text, int from, int to) {
+        int at = from;
+        while (at < to && isSpace(text[at])) {
+            at++;
+        }
+        return at;
+    }
+
+    /** Where text[from, to) ends without its trailing spaces. */
+    public static int trimSpaces(char[] text, int from, int to) {
+        int at = to;
+        while (at > from && isSpace(text[at - 1])) {
+            at--;
+        }
+        return at;
+    }
+
     public static String strip(String text) {
         int from = 0;
         int to = text.length();

@@ -11,8 +11,10 @@ import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.Measure;
 import io.surety.query.plan.Operator;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregate;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Catalog;
 import io.surety.sql.bind.Refusal;
@@ -74,7 +76,7 @@ public final class PlanReview implements Replanner {
                 .collect(Collectors.toSet());
     }
 
-    /** How many aggregates keep rows, for each branch that has any. */
+    /** In how many ways aggregates keep rows, for each branch that has any. */
     private static List<Long> keepersOfRows(TaskDefinition task) {
         return plansOf(task)
                 .flatMap(PlanReview::keepersOfRows)
@@ -92,8 +94,20 @@ public final class PlanReview implements Replanner {
                     KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
                     return keyed.windows().get(keyed.feeds().get(branch.feed()).window()).aggregates().stream()
                             .filter(aggregate -> aggregate.kind().keepsRows())
+                            .map(KeptRows::of)
+                            .distinct()
                             .count();
                 });
+    }
+
+    /** What decides which rows an aggregate keeps. Its value matters only if a reading may have none. */
+    private record KeptRows(long gapMs, Measure readings) {
+        static KeptRows of(WindowAggregate aggregate) {
+            Measure measure = aggregate.measure();
+            Expression value = measure.value();
+            boolean mayLack = value != null && (value.canBeNull() || value.canFail());
+            return new KeptRows(aggregate.gapMs(), mayLack ? measure : new Measure(null, measure.filter()));
+        }
     }
 
     /** The types of its quotients. Nothing else tells a BIGINT from a DECIMAL with no places. */

@@ -98,7 +98,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         }
         throw new SuretyException(
                 ErrorCode.BAD_REQUEST,
-                "the first row " + RowBuilder.quoted(row) + " " + Chunk.TWO_WAYS
+                "the first row " + Excerpts.quoted(row) + " " + Chunk.TWO_WAYS
                         + ", since its comma may separate fields or be a decimal mark:"
                         + " use the option separator, or put the text in quotes");
     }
@@ -154,7 +154,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         if (!missing.isEmpty()) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST,
-                    source + " " + RowBuilder.quoted(String.join(",", names)) + " lacks " + String.join(", ", missing)
+                    source + " " + Excerpts.quoted(String.join(",", names)) + " lacks " + String.join(", ", missing)
                             + ": " + advice(names, columnOfField, fromOption));
         }
         int aside = names.lastIndexOf(Chunk.SET_ASIDE);

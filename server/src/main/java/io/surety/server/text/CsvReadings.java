@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.TextOptions.Quotes;
 import java.io.IOException;
@@ -368,8 +369,8 @@ final class CsvReadings implements TextReader {
         }
 
         private void addAnyField(char[] text, int offset, int length, boolean quoted) {
-            int from = RowBuilder.skipSpaces(text, offset, offset + length);
-            int to = RowBuilder.trimSpaces(text, from, offset + length);
+            int from = Spaces.skipSpaces(text, offset, offset + length);
+            int to = Spaces.trimSpaces(text, from, offset + length);
             if (quoted) {
                 int ends = countLineEnds(text, offset, offset + length);
                 lineEnds += ends;

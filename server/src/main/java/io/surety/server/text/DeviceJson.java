@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.SuretyException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -257,11 +258,11 @@ final class DeviceJson {
 
     /** Where a text starts, without its outer spaces. */
     int from(int text) {
-        return RowBuilder.skipSpaces(chars, starts[text], to(text));
+        return Spaces.skipSpaces(chars, starts[text], to(text));
     }
 
     int to(int text) {
-        return RowBuilder.trimSpaces(chars, starts[text], ends[text]);
+        return Spaces.trimSpaces(chars, starts[text], ends[text]);
     }
 
     int at(int node, JsonPointer pointer) {

@@ -1,6 +1,7 @@
 package io.surety.server.text;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,8 +176,8 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             char[] text = parser.getStringCharacters();
             int offset = parser.getStringOffset();
             int to = offset + parser.getStringLength();
-            int from = RowBuilder.skipSpaces(text, offset, to);
-            rows.set(column, text, from, RowBuilder.trimSpaces(text, from, to));
+            int from = Spaces.skipSpaces(text, offset, to);
+            rows.set(column, text, from, Spaces.trimSpaces(text, from, to));
         } else if (column != RowBuilder.IGNORED) {
             rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
             mention();

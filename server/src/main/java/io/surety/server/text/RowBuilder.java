@@ -1,5 +1,7 @@
 package io.surety.server.text;
 
+import static io.surety.server.text.Excerpts.quoted;
+
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -25,7 +27,6 @@ final class RowBuilder {
 
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
-    private static final int QUOTED_CHARS = 40;
     private static final int FREE_RESTARTS = 20_000;
     private static final int LINES_PER_RESTART = 100;
     private static final int CHARS_PER_RESTART = 1 << 14;
@@ -153,24 +154,6 @@ final class RowBuilder {
         return problem != null || !unfilled().isEmpty()
                 ? List.of()
                 : readings.valuesOf(reading, IntStream.range(0, columnCount()));
-    }
-
-    /** Where text[from, to) starts without its leading spaces. */
-    static int skipSpaces(char[] text, int from, int to) {
-        int at = from;
-        while (at < to && Spaces.isSpace(text[at])) {
-            at++;
-        }
-        return at;
-    }
-
-    /** Where text[from, to) ends without its trailing spaces. */
-    static int trimSpaces(char[] text, int from, int to) {
-        int at = to;
-        while (at > from && Spaces.isSpace(text[at - 1])) {
-            at--;
-        }
-        return at;
     }
 
     int columnCount() {
@@ -481,20 +464,6 @@ final class RowBuilder {
         readings = new ReadingBatch(schema, capacity);
         rowOfReading = new int[capacity];
         lineOfRow = new long[capacity];
-    }
-
-    /** Details are shown in terminals, which obey control characters. */
-    static String quoted(String text) {
-        StringBuilder shown = new StringBuilder("'");
-        int at = 0;
-        while (at < Math.min(text.length(), QUOTED_CHARS)) {
-            int code = text.codePointAt(at);
-            boolean unprintable = (Character.isISOControl(code) && code != '\t')
-                    || (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE);
-            shown.appendCodePoint(unprintable ? '?' : code);
-            at += Character.charCount(code);
-        }
-        return shown.append(at < text.length() ? "...'" : "'").toString();
     }
 
     void setConstant(String name, String given) {

@@ -166,6 +166,6 @@ final class TimeFormat {
     private static SuretyException badPattern(String pattern, String cause) {
         return new SuretyException(
                 ErrorCode.BAD_REQUEST,
-                "time-format " + RowBuilder.quoted(pattern) + ": " + cause + ". An example is 'dd/MM/yyyy HH:mm:ss'");
+                "time-format " + Excerpts.quoted(pattern) + ": " + cause + ". An example is 'dd/MM/yyyy HH:mm:ss'");
     }
 }
