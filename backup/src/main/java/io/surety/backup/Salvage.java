@@ -57,6 +57,9 @@ public final class Salvage {
 
     private record Furthest(Copy copy, CopiedLog log) {}
 
+    /** Where another copy's blocks are opened, since opening a log may write to it. */
+    private static final String SPARE = BackupIndex.FEEDS + "/spare";
+
     private final Loop loop;
     private final Disk directory;
     private final KeptReplay keptReplay;
@@ -110,7 +113,7 @@ public final class Salvage {
             stream.partitions().stream()
                     .filter(partition -> !stream.derived() && !partition.pending())
                     .forEach(partition ->
-                            found.merge(stream.id(), takePartition(stream, partition), FreshStart.Found::with));
+                            found.merge(stream.id(), takePartition(stream, partition, copies), FreshStart.Found::with));
         }
         if (saved.map().kept() != null) {
             takeKept();
@@ -136,7 +139,7 @@ public final class Salvage {
         });
     }
 
-    private FreshStart.Found takePartition(StreamEntry stream, PartitionEntry entry) {
+    private FreshStart.Found takePartition(StreamEntry stream, PartitionEntry entry, List<Copy> copies) {
         String title = "partition " + entry.number() + " of " + stream.name();
         Furthest from = furthestOf(stream.groupOf(entry.number()), title);
         FeedId feed = FeedId.blocks(stream.id(), entry.number());
@@ -156,6 +159,16 @@ public final class Salvage {
             throw refusal(from.copy.name + " lacks spilled readings of " + title + "; leave it out");
         }
         long closed = image.closedThrough();
+        for (Copy other : copies) {
+            if (blocks.heldThrough(partition.floor()) < closed
+                    && !other.equals(from.copy)
+                    && SpareBlocks.shareAHistory(from.copy, other)) {
+                try (SlideLog spare = copyLog(other, FeedPaths.log(feed), SPARE)) {
+                    SpareBlocks.fill(blocks, spare, partition.floor(), closed);
+                }
+                directory.delete(SPARE);
+            }
+        }
         long floor = Math.min(closed, blocks.holeEnd(partition.floor()));
         long whole = Math.min(closed, blocks.heldThrough(floor));
         progress.notice("From " + from.copy.name + ", " + title + " has its readings from "
@@ -202,7 +215,7 @@ public final class Salvage {
 
     private void takeKept() {
         Furthest from = furthestOf(KeptEntry.NAME, "the kept messages");
-        copyFolder(from.copy, BackupIndex.KEPT);
+        copyFolder(from.copy, BackupIndex.KEPT, BackupIndex.KEPT);
         partsByPath.put(BackupIndex.KEPT, KeptEntry.NAME);
         keep(KeptEntry.NAME, KeptEntry.NAME, keptReplay.replay(from.log, directory, loop, progress::notice));
     }
@@ -228,8 +241,12 @@ public final class Salvage {
     }
 
     private SlideLog copyLog(Copy copy, String folder) {
-        copyFolder(copy, folder);
-        SlideLog log = SlideLog.open(directory, folder, loop);
+        return copyLog(copy, folder, folder);
+    }
+
+    private SlideLog copyLog(Copy copy, String folder, String target) {
+        copyFolder(copy, folder, target);
+        SlideLog log = SlideLog.open(directory, target, loop);
         for (long slide = log.nextItem(Long.MIN_VALUE); slide != Long.MAX_VALUE; slide = log.nextItem(slide)) {
             try {
                 var _ = log.get(slide);
@@ -240,12 +257,12 @@ public final class Salvage {
         return log;
     }
 
-    private void copyFolder(Copy copy, String folder) {
+    private void copyFolder(Copy copy, String folder, String target) {
         for (String name : copy.disk.list(folder)) {
             String path = folder + "/" + name;
             byte[] content = BackupIndex.isSafe(path) ? copy.disk.read(path) : null;
             if (content != null) {
-                try (DiskFile file = directory.open(path)) {
+                try (DiskFile file = directory.open(target + "/" + name)) {
                     file.write(0, content, 0, content.length);
                     forces.add(file.force().thenApply(_ -> true));
                 }

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param term of its last entry
  * @param voters the latest that it names, or none if they are the founders
- * @param doubted whether the replica has started, and has yet to learn that its disk has forgotten nothing
+ * @param doubted whether the replica has yet to learn that its disk has forgotten nothing
  */
 public record LogSummary(int term, long index, List<String> voters, boolean doubted) {
     /** Raft's order. The furthest of some logs has every committed entry that any of them has. */

@@ -30,7 +30,8 @@ class LaggingSurvivorTest {
             """.replace(
                     "$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + WINDOW + "' SECOND)");
 
-    private final Grid grid = new Grid(1, 5);
+    private int nodes = 5;
+    private Grid grid = new Grid(1, nodes);
     private long lostAt;
 
     /** The first three nodes are the control nodes. */
@@ -50,7 +51,9 @@ class LaggingSurvivorTest {
         for (String task : List.of("total", "sums", "joined")) {
             List<JsonNode> results = grid.results(task, from, until);
             assertThat(results).hasSize((int) (until - from + 1));
-            assertThat(results.getLast().get("quality").has("gap")).isFalse();
+            assertThat(results.getLast().get("quality").has("gap"))
+                    .as("%s", results.getLast())
+                    .isFalse();
             results.stream().filter(result -> !result.get("quality").has("gap")).forEach(this::assertSumIsTrue);
         }
         assertThat(grid.results("copy", from, until))
@@ -74,6 +77,17 @@ class LaggingSurvivorTest {
 
     private static long sumOf(Stream<Map<String, Object>> rows) {
         return rows.mapToLong(row -> (Long) row.getOrDefault("a", 0L)).sum();
+    }
+
+    @Test
+    void ofThreeNodesNoneIsLeftToSayWhatTheSurvivorMissed() {
+        nodes = 3;
+        grid = new Grid(1, nodes);
+        theClusterServesAgainWithTrueLabels(2, 0, 1);
+
+        assertThat(grid.cluster.status(2).streams())
+                .flatMap(stream -> stream.partitions())
+                .allSatisfy(partition -> assertThat(partition.replicas()).hasSize(2));
     }
 
     @Test
@@ -154,7 +168,7 @@ class LaggingSurvivorTest {
 
     private void supervise(int removed, int seconds) {
         for (int second = 0; second < seconds; second++) {
-            IntStream.range(0, 5)
+            IntStream.range(0, nodes)
                     .filter(node ->
                             node != removed && !grid.cluster.machine(node).isUp())
                     .forEach(grid.cluster::restart);

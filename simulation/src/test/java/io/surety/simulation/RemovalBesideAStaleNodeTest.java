@@ -75,7 +75,9 @@ class RemovalBesideAStaleNodeTest extends Restoring {
         loseAZoneInAStopOfAllNodes();
 
         assertThat(cluster.simulation().await(cluster.gateway(3).removeNodes(List.of("n7", "n3", "n6"), false)))
-                .isEmpty();
+                .as("no loss is certain, but nobody has yet seen that the other disks are the latest")
+                .isNotEmpty()
+                .allMatch(loss -> loss.matches(".* only n[367] still held, if .* is on an old .*"));
 
         cluster.awaitServing();
         send(3, 5, 1);

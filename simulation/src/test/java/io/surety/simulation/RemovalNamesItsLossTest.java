@@ -28,6 +28,20 @@ class RemovalNamesItsLossTest extends Restoring {
     }
 
     @Test
+    void besideAnOldCopyThatNoControllerHasSeen() {
+        List<SimulatedDisk.Copy> old = backUp();
+        save(3, 1);
+        stop(1);
+        stop(2);
+        restartOn(old, 3);
+        cluster.restart(1);
+        cluster.simulation().runFor(15_000);
+
+        assertThat(cluster.simulation().await(cluster.gateway(0).removeNodes(List.of("n3"), true)))
+                .anyMatch(loss -> loss.matches(".*readings loses whatever only n3 still held, if .*n4.*"));
+    }
+
+    @Test
     void butNoneWhileTheOthersRun() {
         stop(4);
         cluster.simulation().runFor(5_000);

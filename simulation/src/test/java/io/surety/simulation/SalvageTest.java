@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Restores from data directories that were copied at different moments, while their nodes ran. */
@@ -92,7 +91,6 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each partition is taken whole from one copy", withExceptions = AssertionError.class)
     void aDamagedBlockIsTakenFromAnotherCopy() {
         SimulatedDisk.Copy whole = damageABlock();
         copy(0);
@@ -101,6 +99,18 @@ class SalvageTest {
         restore();
 
         assertThat(operator.notices).noneMatch(notice -> notice.startsWith("It lacks those from "));
+        goOnAndCheck();
+    }
+
+    @Test
+    void butNotFromACopyThatMayBeOfAnotherHistory() {
+        SimulatedDisk.Copy whole = damageABlock();
+        copy(0);
+        add(whole);
+        copies.getLast().disk().delete("map");
+        restore();
+
+        assertThat(operator.notices).anyMatch(notice -> notice.startsWith("It lacks those from "));
     }
 
     @Test

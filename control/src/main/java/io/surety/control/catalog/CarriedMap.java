@@ -3,6 +3,7 @@ package io.surety.control.catalog;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.protocol.StreamSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,21 +74,31 @@ public final class CarriedMap {
         return marks;
     }
 
-    /** The marks that would show a partition to have lost closed slides are going back too, so it is taken to have. */
+    /**
+     * The marks that would show a partition to have lost closed slides are going back too, so it is taken to have. Under
+     * the wall clock it may also have gone on until now, unheard by any node that is left. A manual clock goes back instead.
+     */
     private static void labelMissedSlides(Draft draft, StreamEntry stream, ControlState newest) {
         ControlState carried = draft.state();
-        stream.partitions().stream()
-                .filter(partition -> 2
-                                * partition.placement().replicas().stream()
-                                        .filter(draft.unreachable()::contains)
-                                        .count()
-                        > partition.placement().replicas().size())
-                .filter(partition -> carried.knownClosed(stream, partition, Map.of())
-                        < newest.knownClosed(stream, partition, Map.of()))
-                .mapToLong(partition -> Math.max(
-                        Math.max(stream.origin(), partition.after()), carried.knownClosed(stream, partition, Map.of())))
-                .min()
-                .ifPresent(from -> Mending.labelAsLost(draft, stream, from, newest.settledThrough(stream.id()), from));
+        boolean live = stream.definition().wallClock() && !stream.derived();
+        long now = live ? StreamSchema.slideOf(draft.clusterTimeMs()) : Long.MIN_VALUE;
+        long floor = Math.max(
+                stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
+        long from = Long.MAX_VALUE;
+        long to = now;
+        for (PartitionEntry partition : stream.partitions()) {
+            List<String> replicas = partition.placement().replicas();
+            long closed = carried.knownClosed(stream, partition, Map.of());
+            boolean missed = closed < newest.knownClosed(stream, partition, Map.of());
+            if (2 * replicas.stream().filter(draft.unreachable()::contains).count() > replicas.size()
+                    && (missed || (live && closed < partition.through() && !partition.pending()))) {
+                from = Math.min(from, Math.max(Math.max(floor, partition.after()), closed));
+                to = missed ? Math.max(now, newest.settledThrough(stream.id())) : to;
+            }
+        }
+        if (from < to) {
+            Mending.labelAsLost(draft, stream, from, to, from);
+        }
     }
 
     /** Such counts cannot be computed again, but they were safe. */

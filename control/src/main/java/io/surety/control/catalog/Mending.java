@@ -25,6 +25,10 @@ public final class Mending {
             return;
         }
         if (feed.kind() == FeedId.Kind.BLOCKS) {
+            if (held >= state.map().partitionOf(feed).orElseThrow().through()) {
+                // It was split, and has all up to its fence.
+                return;
+            }
             mendBlocks(
                     draft,
                     stream,

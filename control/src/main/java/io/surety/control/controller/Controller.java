@@ -352,7 +352,6 @@ public final class Controller {
         taken.forgetRestarted(draft.map());
         taken.doubtThoseBehind(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
-        lostSlides.review(draft, taken, replica.machine());
         DiskPressure.review(draft, taken);
         replica.held().forgetOld();
         stops.review(draft, taken.stopped(), replica.machine());
@@ -370,6 +369,8 @@ public final class Controller {
                 taken.lowerShares(),
                 attendance.downBefore(draft.clusterTimeMs() - REBUILD_AFTER_MS),
                 attendance.downBefore(draft.clusterTimeMs() - PROMOTE_AFTER_MS));
+        // Last, since it may add tasks, which have no feeds until the draft is committed.
+        lostSlides.review(draft, taken, replica.machine());
         marksVersion = draft.version();
         return () -> steward.plan(draft, loads, shortfall, nowMs);
     }

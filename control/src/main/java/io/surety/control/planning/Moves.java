@@ -130,7 +130,8 @@ final class Moves {
     private static void rebuild(Layout layout, Part part) {
         Placement placement = part.placement();
         List<String> replicas = placement.replicas();
-        if (replicas.stream().filter(layout.loads()::answered).count() < part.quorum()) {
+        // A partition that was made at a removal may have begun on the only node with a disk.
+        if (replicas.stream().filter(layout.loads()::answered).count() < Math.min(part.quorum(), replicas.size())) {
             return;
         }
         Optional<String> lost = replicas.stream()

@@ -3,6 +3,7 @@ package io.surety.control.removal;
 import io.surety.control.catalog.ControlState;
 import io.surety.mesh.Async;
 import io.surety.mesh.Codec;
+import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.storage.CheckedFile;
@@ -34,8 +35,17 @@ public final class MapFile {
     public MapFile(Platform platform) {
         this.platform = platform;
         this.loop = platform.mainLoop();
-        CheckedFile.Versioned stored = CheckedFile.read(platform.disk(), FILE, OLDEST_VERSION, FORMAT_VERSION);
-        this.content = stored == null ? new Content(null, null) : CODEC.decode(stored.content());
+        this.content = read(platform.disk());
+    }
+
+    /** The state in a directory that no node runs on. */
+    public static @Nullable ControlState storedOn(Disk disk) {
+        return read(disk).state;
+    }
+
+    private static Content read(Disk disk) {
+        CheckedFile.Versioned stored = CheckedFile.read(disk, FILE, OLDEST_VERSION, FORMAT_VERSION);
+        return stored == null ? new Content(null, null) : CODEC.decode(stored.content());
     }
 
     public @Nullable ControlState state() {
