@@ -49,16 +49,15 @@ class NamesTest {
         assertThatThrownBy(() -> plan(sql)).hasMessageContaining("differ only in case");
     }
 
-    @Test
-    void joinsThatDoubleAreCountedAsTheyAreMade() {
-        assertThat(plan(doubling(6)).upstream().vertices()).isNotEmpty();
-        assertThatThrownBy(() -> plan(doubling(26))).hasMessageContaining("2000 joins");
+    @ParameterizedTest
+    @ValueSource(ints = {6, 11, 26})
+    void joinsThatDoubleArePlanned(int levels) {
+        assertThat(plan(doubling(levels)).upstream().vertices()).hasSizeBetween(levels, 4 * levels);
     }
 
     @Test
-    @ExpectedToFail("a name is planned at each use, so its joins pass the count")
-    void elevenLevelsOfThemArePlanned() {
-        assertThat(plan(doubling(11)).upstream().vertices()).isNotEmpty();
+    void joinsThatDoubleTooOftenAreRefused() {
+        assertThatThrownBy(() -> plan(doubling(100))).hasMessageContaining("a query's plan may take");
     }
 
     @Test

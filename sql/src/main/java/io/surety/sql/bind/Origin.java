@@ -98,19 +98,6 @@ public sealed interface Origin {
 
     /** Each reading of the left, followed by the columns of the one row that the right has for its key. */
     record Joined(Origin left, Origin right, List<Cell> leftKey, List<Cell> rightKey, boolean outer) implements Origin {
-        /** A query that joins the last to itself doubles them, so they are counted long before there is a plan to measure. */
-        private static final int MAX_JOINS = 2_000;
-
-        public Joined {
-            if (joinsIn(left) + joinsIn(right) >= MAX_JOINS) {
-                throw new Refusal("a query may have " + MAX_JOINS + " joins, with names replaced by their definitions");
-            }
-        }
-
-        private static int joinsIn(Origin origin) {
-            return origin instanceof Joined joined ? 1 + joinsIn(joined.left) + joinsIn(joined.right) : 0;
-        }
-
         @Override
         public List<Column> columns() {
             return Stream.concat(left.columns().stream(), right.columns().stream())

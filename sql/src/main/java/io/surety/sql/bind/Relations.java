@@ -20,6 +20,9 @@ final class Relations {
     static final Expression WINDOW_END = new Expression.WindowEnd();
     static final Expression WINDOW_TIME = plusMs(WINDOW_END, -1);
 
+    /** A side's joins are planned again at each use, which may double them at each level. With so many, it is a task that its uses share. */
+    private static final int MAX_REPEATED_JOINS = 100;
+
     /** Those of the whole query, whichever plan they belong to. */
     final List<GlobalValue> globals = new ArrayList<>();
 
@@ -103,6 +106,7 @@ final class Relations {
         Relation rows = scope.relation();
         if (rows.source() instanceof Source.Rows
                 && !scope.readsGlobals()
+                && joinsIn(rows.frame().origin()) < MAX_REPEATED_JOINS
                 && joinedOn.stream().allMatch(column -> rows.frame().origin().cellOf(column) != null)) {
             return scope;
         }
@@ -127,6 +131,10 @@ final class Relations {
                 results,
                 value -> replace(
                         value, given, leaf -> read.get(given.indexOf(leaf)).value()));
+    }
+
+    private static int joinsIn(Origin origin) {
+        return origin instanceof Origin.Joined joined ? 1 + joinsIn(joined.left()) + joinsIn(joined.right()) : 0;
     }
 
     /** Replaces the largest parts that are keys, columns or globals. */
