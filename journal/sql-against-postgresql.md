@@ -8,5 +8,13 @@ Before the fix, five of its six tests failed. They showed seven of the eight, an
 **Fix.** `Meanings` rewrites in the parsed query what differs for all types, and `Repairs` what differs for some. Six of the eight now get PostgreSQL's answer. A zone's abbreviation in a constant and `format` with `%` are refused. So is `regexp_matches`, which was a test where PostgreSQL's gives rows.
 `corr`, `regr_slope`, `sign`, `to_hex`, several array functions and the text of intervals and arrays were mended too.
 
-**Still open.** `OpenDifferencesTest` has fifteen, marked as expected to fail. The likeliest to matter is the rounding of exact halves. PostgreSQL rounds a double to even and a numeric away from zero, and here an `avg` is a double, so either rule is wrong for some query. A fix must track which doubles stand for numerics.
-A float's overflow was not looked at again. Functions are not yet refused by default: those with other argument types are allowed without having been compared.
+**Halves.** PostgreSQL rounds a float to even and a numeric away from zero. Here an `avg` is a double, so either rule is wrong for some query: `avg(x)::int` of 2 and 3 gave 2. `Doubles` follows each double down the plan to tell which it stands for, and leaves it alone if it cannot.
+With it came comparisons of rows with nulls, `ANY` of a null array, the text of floats and intervals, `date_trunc` of a date, and intervals of mixed units that go back. A row as one value came out as `{=a b}`, and is refused.
+
+**A bug of the repairs.** The rows to read were picked from the query as written, and the repaired one was run. Where a repair changed a constant, as it does `date_trunc('hour', now())` in the autumn's repeated hour, too few were read. It was found by reading, and both now use the repaired query.
+
+**Wrong guesses.** Leaving `age` out, which depends on the date, moved every later seeded draw, and showed five more functions that differed. So sixteen draws a function are a sample, and no proof.
+Printing a float's `-0` was taken back, since a numeric quotient then printed it too. Negating an interval and adding it does not help: DuckDB goes back hours first either way.
+
+**Still open.** `OpenDifferencesTest` has the known ones, with a float's overflow, marked as expected to fail. The `avg` of intervals differs by up to some milliseconds, where it is PostgreSQL that rounds.
+Functions are not refused by default: those with other argument types are allowed without having been compared.

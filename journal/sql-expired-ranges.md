@@ -11,4 +11,6 @@ They never narrow what is read, so a mistake there cannot drop a retained row. `
 **Cost.** Once results have expired, a few queries need a start that did not: those that go back from a time that only the run finds, such as each home's own last result, and those that match `window_end` as text.
 A `max(window_end)` reads the task once more if its newest result is empty. An added month counts as 31 days, and a day as 24 hours.
 
+Most of those refusals were [lifted later](sql-ranges-that-were-refused.md).
+
 **Test.** `ExpiredResultsTest` asks each shape within the retained range and past it. 26 of its cases failed before.

@@ -5,6 +5,8 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,15 +30,18 @@ public record InputFlaw(String task, Kind kind, long through) {
                     keys.write(out.putByte(1)).putLong(Double.doubleToLongBits(coverage));
                 case Failed(String cause) -> out.putByte(2).putString(cause);
                 case Gap(long from, long to) -> out.putByte(3).putSigned(from).putSigned(to);
+                case Global(String name, String json) ->
+                    out.putByte(4).putString(name).putString(json);
             };
         }
 
         private static Kind read(ByteReader in) {
-            return switch (in.getCount(3)) {
+            return switch (in.getCount(4)) {
                 case 0 -> new Approximate();
                 case 1 -> new Withheld(HashRange.read(in), Double.longBitsToDouble(in.getLong()));
                 case 2 -> new Failed(in.getString());
-                default -> new Gap(in.getSigned(), in.getSigned());
+                case 3 -> new Gap(in.getSigned(), in.getSigned());
+                default -> new Global(in.getString(), in.getString());
             };
         }
     }
@@ -56,6 +61,13 @@ public record InputFlaw(String task, Kind kind, long through) {
 
     /** Its window overlaps the time that a restore gave up. */
     public record Gap(long from, long to) implements Kind {}
+
+    /** Its rows lack this global aggregate, which its reader shows. */
+    public record Global(String name, String json) implements Kind {}
+
+    public static Map<String, String> globalsIn(List<InputFlaw> flaws) {
+        return ofKind(Global.class, flaws).collect(Collectors.toMap(Global::name, Global::json, (first, _) -> first));
+    }
 
     public boolean degrades() {
         return kind instanceof Approximate || kind instanceof Withheld;

@@ -62,8 +62,17 @@ class NamesTest {
 
     @Test
     @ExpectedToFail(
-            value = "globals stay with the inner task that the join reads",
+            value = "an inner task's root does not know the summaries of its rows",
             withExceptions = AssertionError.class)
+    void aSummaryOfRowsIsStillNamedAfterAFurtherJoin() {
+        String sql =
+                "WITH l AS (%s) SELECT home FROM l JOIN (SELECT window_end, AVG(own) AS m FROM l GROUP BY window_end) USING (window_end) JOIN peak USING (window_end, home) WHERE own > m"
+                        .formatted(HOMES.replace("%s", "own"));
+
+        assertThat(plan(sql).plan().gather().shown()).hasSize(1);
+    }
+
+    @Test
     void aGlobalIsStillNamedAfterAFurtherJoin() {
         String sql =
                 "SELECT home FROM (%s) JOIN (SELECT window_end, MEDIAN(load) AS m FROM %s GROUP BY window_end) USING (window_end) JOIN peak USING (window_end, home) WHERE own > m"

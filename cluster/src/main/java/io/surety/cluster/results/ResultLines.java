@@ -50,7 +50,7 @@ final class ResultLines {
                         + ",\"quality\":{" + quality(header, globals) + gap(gaps) + "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + header.slideReadings(globals) + ",");
-        view.writeHeading(out);
+        view.writeHeading(out, InputFlaw.globalsIn(header.inputs()));
         this.opening = out.toBytes();
     }
 

@@ -11,13 +11,16 @@ import io.surety.control.catalog.TaskEntry;
 import io.surety.control.catalog.VertexEntry;
 import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.operators.rows.ShownGlobals;
 import io.surety.protocol.HashRange;
 import io.surety.query.graph.OperatorSpec;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.Gather;
 import io.surety.storage.MissingSlidesException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -127,8 +130,24 @@ final class InputLabels {
             long last = input.task.resultThrough(Math.min(run.last(), backups.sameGapsThrough(input.task, first)));
             flawsOf(input, run, backups.gapsIn(input.task, first), last + windowSeconds - 1)
                     .forEach(flaw -> add(first - 1, flaw));
+            if (Upstream.isInner(input.task.name()) && run.globals().wholeFailure() == null) {
+                globalsOf(input.task, run).forEach(global -> add(first - 1, new InputFlaw("", global, last)));
+            }
             input.through = last;
         }
+    }
+
+    /** Those of an inner task's that this one shows. They go in its own headers, since the inner results are not kept. */
+    private List<InputFlaw.Global> globalsOf(TaskEntry inner, DecidedRun run) {
+        Map<String, String> values = ShownGlobals.of(
+                inner.plan().gather(),
+                run.header().shown(inner.plan(), run.globals()).at(run.first()));
+        values.putAll(InputFlaw.globalsIn(run.header().inputs()));
+        return task.plan().gather().shown().stream()
+                .filter(Gather.Shown::comesFromInnerTask)
+                .map(shown -> new InputFlaw.Global(shown.name(), values.getOrDefault(shown.name(), ShownGlobals.NULL)))
+                .filter(global -> !global.json().equals(ShownGlobals.NULL))
+                .toList();
     }
 
     private List<InputFlaw> flawsOf(Input input, DecidedRun run, List<Backups.Gap> gaps, long through) {

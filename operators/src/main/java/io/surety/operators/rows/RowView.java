@@ -4,7 +4,6 @@ import io.surety.operators.Globals;
 import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
-import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline.FailedColumns;
 import io.surety.operators.stage.Row;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,7 @@ public final class RowView {
     /** With the summaries' columns. */
     private Scalars scalars;
 
-    private String heading = "";
+    private Map<String, String> publishedGlobals = Map.of();
     private List<Set<Long>> publishedSilent = List.of();
 
     /** Starts with no rows, and keeps only those whose keys hash into a share. */
@@ -172,7 +172,7 @@ public final class RowView {
             RowChanges.Delta changes = rows.takeChanges();
             selections.values().forEach(selection -> selection.update(changes, replaced));
         }
-        heading = "\"globals\":" + renderGlobals() + ",\"columns\":" + columnsJson;
+        publishedGlobals = ShownGlobals.of(plan.gather(), scalars);
     }
 
     /**
@@ -233,9 +233,14 @@ public final class RowView {
         return batch;
     }
 
-    /** Writes {@code "globals":{...},"columns":[...]} for the published result. */
-    public void writeHeading(ByteWriter out) {
-        JsonValues.write(out, heading);
+    /** Writes {@code "globals":{...},"columns":[...]} for the published result, given the globals of its inner tasks. */
+    public void writeHeading(ByteWriter out, Map<String, String> inner) {
+        JsonValues.write(
+                out,
+                publishedGlobals.entrySet().stream()
+                        .map(own ->
+                                JsonValues.quote(own.getKey()) + ":" + inner.getOrDefault(own.getKey(), own.getValue()))
+                        .collect(Collectors.joining(",", "\"globals\":{", "},\"columns\":" + columnsJson)));
     }
 
     private void advance() {
@@ -265,25 +270,6 @@ public final class RowView {
             }
         }
         rows.advance(changes, scalars);
-    }
-
-    private String renderGlobals() {
-        StringBuilder text = new StringBuilder("{");
-        for (Gather.Shown shown : plan.gather().shown()) {
-            text.append(text.length() == 1 ? "" : ",")
-                    .append(JsonValues.quote(shown.name()))
-                    .append(':');
-            Vector value = scalars.evaluate(shown.value());
-
-            if (!value.hasValue(0)) {
-                text.append("null");
-            } else if (value.isText()) {
-                text.append(JsonValues.quote(value.texts()[0]));
-            } else {
-                JsonValues.appendNumber(text, value.numbers()[0], shown.value().type());
-            }
-        }
-        return text.append('}').toString();
     }
 
     private @Nullable String failureOf(BranchRows branch) {

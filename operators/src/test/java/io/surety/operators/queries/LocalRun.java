@@ -31,6 +31,7 @@ import io.surety.storage.block.BlockStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -111,7 +112,7 @@ final class LocalRun {
 
         String write(boolean changesOnly) {
             ByteWriter json = new ByteWriter().putByte('{');
-            view.writeHeading(json);
+            view.writeHeading(json, Map.of());
             json.putByte(',');
             if (changesOnly) {
                 selection.writeChanges(sum, List.of(), json);

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 
@@ -113,7 +114,7 @@ public final class RowsBenchmark {
         view.settle(windowEnd, globals, null);
         view.publish();
         json.resize(0);
-        view.writeHeading(json);
+        view.writeHeading(json, Map.of());
         everyRow.writeChanges(null, List.of(), json);
         long told = System.nanoTime();
         json.resize(0);

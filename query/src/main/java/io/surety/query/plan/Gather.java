@@ -29,5 +29,14 @@ public record Gather(List<Summary> summaries, Branch rows, List<Column> keys, Li
     public record Summary(Branch branch, int width) {}
 
     /** An expression of globals, under its SQL name. */
-    public record Shown(String name, Expression value) {}
+    public record Shown(String name, Expression value) {
+        /** As the reader of an inner task lists it. Its value is in each result's header. */
+        public Shown passedOn() {
+            return new Shown(name, Expression.Literal.ofNull(value.type()));
+        }
+
+        public boolean comesFromInnerTask() {
+            return value instanceof Expression.Literal;
+        }
+    }
 }

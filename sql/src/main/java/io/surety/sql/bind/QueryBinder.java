@@ -58,7 +58,7 @@ final class QueryBinder {
         if (shown.isEmpty()) {
             show(result, "");
         }
-        return new BoundQuery(result, relations.globals, shown);
+        return new BoundQuery(result, relations.globals, Relations.withInnerGlobals(shown, result.frame()));
     }
 
     private Relation query(SqlNode node) {
@@ -252,7 +252,22 @@ final class QueryBinder {
             Expression value = field.value();
             if (value.contains(Expression.Global.class::isInstance) && seenGlobals.add(field)) {
                 List<Field> shown = shownOver.computeIfAbsent(relation.frame(), _ -> new ArrayList<>());
-                shown.add(new Field(unusedName(shown, field.name(), alias), Expression.when(relation.guard(), value)));
+                Expression guarded = Expression.when(relation.guard(), value);
+                shown.add(new Field(unusedName(shown, field.name(), alias), guarded));
+                // Only the readers of rows know their summaries, so a root cannot pass those on.
+                if (!guarded.contains(part -> part instanceof Expression.Global global
+                        && !relations.globals.get(global.index()).fromCounts())) {
+                    String name = unusedName(
+                            relations.toPassOn.values().stream()
+                                    .flatMap(List::stream)
+                                    .toList(),
+                            field.name(),
+                            alias);
+                    relations
+                            .toPassOn
+                            .computeIfAbsent(relation.frame(), _ -> new ArrayList<>())
+                            .add(new Field(name, guarded));
+                }
             }
         }
     }

@@ -5,13 +5,17 @@ import io.surety.protocol.ColumnType;
 import io.surety.query.graph.FlatRows;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Gather;
 import io.surety.query.plan.Operator;
 import io.surety.query.plan.QueryPlan;
 import io.surety.sql.bind.Relation.Field;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -25,6 +29,9 @@ final class Relations {
 
     /** Those of the whole query, whichever plan they belong to. */
     final List<GlobalValue> globals = new ArrayList<>();
+
+    /** By the frame that they are computed in, the globals that an inner task passes on. Their names differ throughout the query. */
+    final Map<Frame, List<Field>> toPassOn = new HashMap<>();
 
     private final Catalog catalog;
 
@@ -124,13 +131,38 @@ final class Relations {
                 return leaf;
             });
         }
-        Relation results = of(catalog.innerTask(new BoundQuery(rows.withFields(columns), globals, List.of())));
+        List<Field> shown = scope.readsGlobals() ? toPassOn.getOrDefault(rows.frame(), List.of()) : List.of();
+        Relation results = of(catalog.innerTask(
+                new BoundQuery(rows.withFields(columns), globals, withInnerGlobals(shown, rows.frame()))));
         List<Field> read = Stream.concat(results.keys().stream(), results.fields().stream())
                 .toList();
         return scope.over(
                 results,
                 value -> replace(
                         value, given, leaf -> read.get(given.indexOf(leaf)).value()));
+    }
+
+    /** A plan's own globals, and then those under other names of the inner tasks that have a result whenever it has. */
+    static List<Field> withInnerGlobals(List<Field> own, Frame frame) {
+        List<Field> all = new ArrayList<>(own);
+        innerGlobals(frame.origin(), frame).map(Gather.Shown::passedOn).forEach(shown -> {
+            if (all.stream().noneMatch(other -> other.name().equals(shown.name()))) {
+                all.add(new Field(shown.name(), shown.value()));
+            }
+        });
+        return all;
+    }
+
+    private static Stream<Gather.Shown> innerGlobals(Origin origin, Frame frame) {
+        return switch (origin) {
+            case Origin.Joined joined ->
+                Stream.of(joined.left(), joined.right()).flatMap(side -> innerGlobals(side, frame));
+            case Origin.Task(TaskDefinition task)
+            when Upstream.isInner(task.name())
+                    && task.plan().slideSeconds() == frame.slideSeconds()
+                    && task.plan().offsetSeconds() == frame.offsetSeconds() -> task.plan().gather().shown().stream();
+            default -> Stream.empty();
+        };
     }
 
     private static int joinsIn(Origin origin) {

@@ -1,0 +1,51 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A further join leaves a result's globals as they were. */
+class JoinedGlobalsTest {
+    private static final String QUERY =
+            """
+            WITH loads AS (SELECT window_end, home, MAX(a) AS own FROM WINDOW GROUP BY window_end, home), \
+            fleet AS (SELECT window_end, MEDIAN(a) AS m, COUNT(*) AS n FROM WINDOW GROUP BY window_end) \
+            SELECT l.home FROM loads AS l\s""".replace("WINDOW", "TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)");
+    private static final String FLEET = " JOIN fleet AS f ON f.window_end = l.window_end";
+    private static final String TABLE = " LEFT JOIN homes FOR SYSTEM_TIME AS OF l.window_end AS h ON l.home = h.home";
+
+    private final Grid grid = new Grid(1, 3);
+
+    @ParameterizedTest
+    @ValueSource(strings = {FLEET + TABLE + " WHERE own > m", TABLE + FLEET, FLEET + " AND own > m + 1000" + TABLE})
+    void whateverItsPlaceAndEvenWithNoRows(String joins) {
+        grid.declare("partitions: 3");
+        add("plain", FLEET);
+        add("joined", joins);
+        grid.goLive();
+        grid.run(10);
+        for (int node = 0; node < 3; node++) {
+            grid.upset(node, 1, 3);
+        }
+        grid.silent = _ -> true;
+        grid.run(30);
+
+        long last = grid.simulation.nowMs() / 1000 - 10;
+        assertThat(globals("joined", last))
+                .isEqualTo(globals("plain", last))
+                .anyMatch(line -> line.contains("null"))
+                .anyMatch(line -> !line.contains("null"));
+    }
+
+    private void add(String name, String joins) {
+        grid.apply("tasks: {" + name + ": {sql: \"" + QUERY + joins + "\", contract: {ceiling: 6s}}}");
+    }
+
+    private List<String> globals(String task, long last) {
+        return grid.results(task, last - 40, last).stream()
+                .map(result -> result.get("window_end") + " " + result.get("globals"))
+                .toList();
+    }
+}
