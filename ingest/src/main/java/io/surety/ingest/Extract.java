@@ -19,13 +19,22 @@ import java.util.List;
  *
  * @param skipped how many readings of the first slide are left out, because earlier extracts had them
  * @param more whether later slides had closed too
+ * @param writtenOff the source no longer waits for the keys that stopped in the slides up to this one
  */
-public record Extract(long after, int skipped, long through, boolean more, List<byte[]> batches) {
+public record Extract(long after, int skipped, long through, boolean more, List<byte[]> batches, long writtenOff) {
     private static final int MAX_ROWS_SCANNED = 1 << 17;
     private static final int MAX_SLIDES = 1_024;
 
     /** Well within a log entry. */
     public static final int MAX_BYTES = 4 << 20;
+
+    public Extract(long after, int skipped, long through, boolean more, List<byte[]> batches) {
+        this(after, skipped, through, more, batches, through);
+    }
+
+    public Extract withWrittenOff(long slide) {
+        return new Extract(after, skipped, through, more, batches, Math.min(slide, through));
+    }
 
     /**
      * Extracts as many slides as make a few milliseconds of work, or as much of the first as fits.
@@ -81,15 +90,21 @@ public record Extract(long after, int skipped, long through, boolean more, List<
     public void write(ByteWriter out) {
         Formats.writeList(
                 out.putSigned(after).putVarint(skipped).putSigned(through).putBoolean(more), batches, out::putBytes);
+        out.putSigned(writtenOff);
     }
 
     public static Extract read(ByteReader in) {
-        return new Extract(
+        return read(in, Formats.VERSION);
+    }
+
+    public static Extract read(ByteReader in, int version) {
+        Extract read = new Extract(
                 in.getSigned(),
                 in.getCount(Integer.MAX_VALUE),
                 in.getSigned(),
                 in.getBoolean(),
                 Formats.readList(in, ByteReader::getBytes));
+        return version < Formats.TURNOVER ? read : read.withWrittenOff(in.getSigned());
     }
 
     private static void flushAt(int rows, ReadingBatch batch, List<byte[]> batches) {

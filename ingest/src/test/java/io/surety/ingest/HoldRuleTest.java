@@ -82,7 +82,6 @@ class HoldRuleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "rhythms count only after 20 repeats", withExceptions = AssertionError.class)
     void norDoesAYoungFleetOfThreeSlowKeys() {
         assertThat(play(new FleetTrace(Kind.MINUTE, 3, 450, 1).withOutage(1, 250, 370, Order.OLDEST_FIRST))
                         .lostReadings)

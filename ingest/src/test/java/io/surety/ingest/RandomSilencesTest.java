@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.protocol.Outage;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Silences begin and end at any millisecond, in fleets of several periods. A backlog must be saved from the first second
@@ -75,9 +77,9 @@ class RandomSilencesTest {
 
     /** The homes come on over 20 s, either at first or after a power cut. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSilenceThatSpreadsAfterAGradualArrival(boolean afterACut) {
-        MeteredHomes homes = new MeteredHomes(1, 3, 1_000, new Outage(0.95, 40_000), 200);
+    @CsvSource({"false, 1", "true, 3", "false, 12"})
+    void aSilenceThatSpreadsAfterAGradualArrival(boolean afterACut, int partitions) {
+        MeteredHomes homes = new MeteredHomes(1, partitions, 1_000, new Outage(0.95, 40_000), 150);
         long startMs = homes.nowMs() + (afterACut ? 30_000 : 0);
         for (int group = 0; group < 20; group++) {
             homes.powerCut(5 * group, 5 * group + 5, startMs, startMs + 8_000 + 1_000L * group);
@@ -105,6 +107,47 @@ class RandomSilencesTest {
         homes.run(100);
 
         assertSavesFrom(atMs + 61_000, homes);
+    }
+
+    @Test
+    void aFleetWhoseHomesAreReplacedAtOtherPartitionsIsNotHeld() {
+        assertIsNotHeldWhileReplaced(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it looks like a fleet that grows and is then cut off",
+            withExceptions = AssertionError.class)
+    void norIsOneWhoseReplacementsComeOnFirst() {
+        assertIsNotHeldWhileReplaced(60_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like a fleet that fades", withExceptions = AssertionError.class)
+    void aSilenceThatSpreadsByOneHomeAtATime() {
+        MeteredHomes homes = new MeteredHomes(1, 3, 3_000, new Outage(0.95, 900_000), 100);
+        homes.run(70);
+        long firstMs = homes.nowMs();
+        IntStream.range(0, 7)
+                .forEach(each -> homes.silence(each, each + 1, firstMs + 3_000L * each, firstMs + 50_000, 0));
+
+        homes.run(70);
+
+        assertSavesFrom(firstMs + 25_000, homes);
+    }
+
+    /** Half of 400 homes report at a time. */
+    private static void assertIsNotHeldWhileReplaced(long overlapMs) {
+        MeteredHomes homes = new MeteredHomes(1, 24, 1_000, new Outage(0.95, 900_000), 400);
+        for (int home = 0; home < 50; home++) {
+            long atMs = homes.nowMs() + 80_000 + 4_000L * home;
+            homes.powerCut(home, home + 1, atMs, Long.MAX_VALUE);
+            homes.powerCut(50 + home, 51 + home, 0, atMs - overlapMs);
+        }
+
+        homes.run(300);
+
+        assertSavesFrom(0, homes);
     }
 
     private static MeteredHomes fleet(int seed, long holdMs) {

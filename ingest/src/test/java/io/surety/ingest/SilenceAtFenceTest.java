@@ -28,6 +28,7 @@ class SilenceAtFenceTest {
     private final TestStream stream = new TestStream(1, PLUGS, 1);
     private final Partition parent = stream.partitions.getFirst();
     private LongToIntFunction fleet = _ -> HOMES;
+    private boolean importing = true;
     private long fence = Long.MAX_VALUE;
 
     static Stream<Arguments> silences() {
@@ -201,6 +202,41 @@ class SilenceAtFenceTest {
     }
 
     @Test
+    void childrenDoNotWaitForKeysThatTheirParentWroteOff() {
+        importing = false;
+        fleet = _ -> 200;
+        start();
+        stream.limits.add(new Terms(slide() + 1, 0, Timing.of(PLUGS, null)));
+        run(3);
+        fleet = _ -> 160;
+        run(20);
+        stream.limits.add(new Terms(slide() + 1, 0, Timing.of(PLUGS, new Outage(0.95, 300_000))));
+        run(20);
+        assertThat(parent.hold()).isNull();
+
+        fence();
+        run(30);
+
+        assertClosesOnTime();
+        Replay.check(stream, 1);
+    }
+
+    @Test
+    void butTheyDoForThoseThatItStillWaitedFor() {
+        importing = false;
+        fleet = _ -> 200;
+        start();
+        fleet = _ -> 192;
+        fence();
+        run(40);
+        long first = slide();
+        fleet = _ -> 184;
+        run(15);
+
+        send(first, 184, 200);
+    }
+
+    @Test
     void aWholeLastSecondDoesNotWaitForTheChildren() {
         split();
         runUntil(fence + 1, fleet);
@@ -252,6 +288,11 @@ class SilenceAtFenceTest {
     }
 
     private void split() {
+        start();
+        fence();
+    }
+
+    private void start() {
         stream.wall = true;
         stream.limits.add(new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, new Outage(0.95, 300_000))));
         stream.host.simulation().runFor(300);
@@ -260,6 +301,10 @@ class SilenceAtFenceTest {
             var _ = stream.add(new PartitionSpec(PLUGS, child, HashRange.ALL.part(child - 1, 2), origin, origin, true));
         }
         run(70);
+    }
+
+    private void fence() {
+        importing = true;
         fence = stream.host.await(parent.fence(slide() + 10));
         stream.partitions.stream().skip(1).forEach(child -> stream.host.await(child.inherit(fence)));
     }
@@ -275,14 +320,9 @@ class SilenceAtFenceTest {
             awaitNextSlide();
             for (PartitionSpec spec : stream.specs.subList(1, 3)) {
                 Partition child = stream.partitions.get(spec.partition());
-                if (child.closedThrough() < parent.closedThrough()) {
-                    stream.host.await(child.takeIn(Extract.of(
-                            parent.blocks(),
-                            spec.keys(),
-                            child.closedThrough(),
-                            0,
-                            parent.closedThrough(),
-                            Extract.MAX_BYTES)));
+                if (importing && child.closedThrough() < parent.closedThrough()) {
+                    stream.host.await(child.takeIn(parent.extract(
+                            spec.keys(), child.closedThrough(), 0, parent.closedThrough(), Extract.MAX_BYTES, false)));
                 }
             }
         }

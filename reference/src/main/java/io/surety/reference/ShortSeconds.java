@@ -85,7 +85,7 @@ public final class ShortSeconds {
                 .toList();
         boolean countsTell = recent.size() >= (repeats >= 20 ? 10 : 15)
                 && recent.stream().mapToLong(Long::longValue).sum() >= 20;
-        return (repeats >= 20 && lacksKeys(asked, recent, habits))
+        return (repeats >= (recent.size() < 20 ? 20 : 6) && lacksKeys(asked, recent, habits))
                 || (countsTell && (lacksReadings(asked, recent) || isSilent(asked, recent, habits)));
     }
 
@@ -208,16 +208,17 @@ public final class ShortSeconds {
                 .map(habit -> habit.last + habit.longest)
                 .toList();
         changes.replaceAll((_, change) -> change > 0 ? change + 1 : change);
-        stops.stream().distinct().forEach(stop -> changes.merge(stop, 1L, Long::sum));
         stops.forEach(stop -> changes.merge(stop, -1L, Long::sum));
         long first = Math.max(asked.writtenOff + 1, asked.since - 900);
         long larger = 0;
         long most = 0;
-        for (long change : changes.tailMap(first, true).descendingMap().values()) {
-            larger -= change;
+        long largestAt = Long.MAX_VALUE;
+        for (var change : changes.tailMap(first, true).descendingMap().entrySet()) {
+            larger -= change.getValue();
+            largestAt = larger > most ? change.getKey() : largestAt;
             most = Math.max(most, larger);
         }
-        return most;
+        return Math.max(0, most - new TreeSet<>(stops).tailSet(largestAt).size());
     }
 
     private boolean lacksReadings(Question asked, List<Long> recent) {
@@ -244,9 +245,10 @@ public final class ShortSeconds {
                 .sorted()
                 .toArray();
         double least = usual[0];
+        double median = usual[usual.length / 2];
         double chance = least == usual[usual.length - 1] && (least >= 20 || asked.longHold)
                 ? 0
-                : Math.max(3 * Math.sqrt(least), 120 * (usual[usual.length / 2] - least) / usual.length);
+                : Math.max(3 * Math.sqrt(median), 120 * (median - least) / usual.length);
         return least > 0 && ((double) count + chance) / least < asked.below;
     }
 

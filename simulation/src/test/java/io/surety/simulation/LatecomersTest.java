@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last devices to come back from a lost node are too few to make their second short. The lateness is 3 s. */
 class LatecomersTest {
@@ -65,6 +67,31 @@ class LatecomersTest {
 
         assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
         assertThat(refused).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneStragglerIsAwaitedIfANodeWasLost(boolean paused) {
+        comeBack(slide - 2, -500, 0);
+        stayAway(9_000);
+        if (paused) {
+            live.cluster.machine(2).pause(30_000);
+        } else {
+            live.cluster.machine(2).kill();
+        }
+        live.simulation.runFor(15_000);
+
+        assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aLostNodeWhoseDevicesAreAllBackDelaysNoResult() {
+        comeBack(slide - 2, -500, 0);
+        live.cluster.machine(2).kill();
+        live.simulation.runFor(2_000);
+
+        assertThat(delaysMsAfter(4_000, 0)).allMatch(delayMs -> delayMs < 300);
     }
 
     @Test

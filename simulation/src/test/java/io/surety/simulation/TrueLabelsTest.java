@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -154,6 +155,28 @@ class TrueLabelsTest {
         homes.run(40);
         assertThat(homes.results("t", silent + 3, silent + 6).stream().map(TrueLabelsTest::causeOf))
                 .allMatch(cause -> cause.startsWith("outage: seconds of stream readings were short"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, outage: the cluster was interrupted", "false, outage: seconds of stream readings were short"})
+    void aLaterControllerKnowsWhetherTheWholeClusterWasDown(boolean whole, String cause) {
+        homes.apply(", outage: {below: 0.95, lateness: 60s}", Homes.task("t", SUMS, ""));
+        homes.keepSending();
+        homes.run(40);
+        homes.count = 0;
+        long lost = homes.now();
+        List<Integer> killed = whole ? List.of(0, 1, 2) : List.of(homes.cluster.indexOf(controller()));
+        killed.forEach(node -> homes.cluster.machine(node).kill());
+        homes.run(10);
+        killed.forEach(homes.cluster::restart);
+        homes.cluster.awaitServing();
+        homes.run(20);
+        homes.pause(List.of(controller()), 5_000);
+        homes.run(60);
+
+        assertThat(homes.results("t", lost + 3, lost + 6).stream().map(TrueLabelsTest::causeOf))
+                .isNotEmpty()
+                .allMatch(each -> each.startsWith(cause));
     }
 
     @Test

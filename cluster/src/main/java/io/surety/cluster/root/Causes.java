@@ -9,6 +9,7 @@ import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers what has held up one task's results, to word the causes on their labels. */
@@ -120,9 +121,12 @@ final class Causes {
 
     /** A second is short if the fleet fell silent, but also if the cluster took no readings while it was open. */
     private String causeOfHold(StreamEntry stream, long first) {
+        long[] takeoversMs = LongStream.concat(
+                        control.machine().history().takeoversMs(), LongStream.of(clock.nowMs() - control.ledForMs()))
+                .toArray();
         String absence = interruptions
                 .absences()
-                .during((first - 1) * 1000, first * 1000 + stream.timetable().closesAfterMs(first), control.ledForMs());
+                .during((first - 1) * 1000, first * 1000 + stream.timetable().closesAfterMs(first), takeoversMs);
         String name = !stream.derived()
                 ? stream.name()
                 : new Graph(control.state().map())

@@ -105,9 +105,13 @@ record EarlyTallies(
                 inherited.put(number, known);
             }
         }
+        long knownRows = outcomes.stream()
+                .flatMap(Optional::stream)
+                .mapToLong(each -> each.rows() + each.silentRows())
+                .sum();
         // A partition that does not answer is taken to have keys by its share of the hashes.
         double uncounted =
-                (uncountedWidth + (double) answeredWidth * uncountedKeys / Math.max(1, keys)) / HashRange.ALL.width();
+                (uncountedWidth + answeredWidth * shareOfRows(uncountedKeys, keys, knownRows)) / HashRange.ALL.width();
         Tally tally = new Tally(
                 ResultHeader.Coverage.of(
                         withheld, counts, inherited, new ResultHeader.Silent(early, silentRows), uncounted),
@@ -115,6 +119,15 @@ record EarlyTallies(
         return Optional.of(new Offer(
                 new EarlyGlobals(proposal.globals(), proposal.asOf(), tally.encode()).encode(),
                 tally.coverage().share()));
+    }
+
+    /** That some keys would have, at the others' number of rows for each key. A part of a row counts as one. */
+    private static double shareOfRows(long keys, long allKeys, long rowsOfOthers) {
+        if (rowsOfOthers == 0 || keys == allKeys) {
+            return (double) keys / Math.max(1, allKeys);
+        }
+        long rows = Math.ceilDiv(Math.multiplyExact(keys, rowsOfOthers), allKeys - keys);
+        return (double) rows / (rows + rowsOfOthers);
     }
 
     /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */

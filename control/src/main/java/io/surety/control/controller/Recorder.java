@@ -200,7 +200,7 @@ final class Recorder {
         SortedMap<Long, Long> countedThrough = new TreeMap<>();
         countsDue = countResults(additions, countedThrough, nowMs);
         if (!tookOverRecorded) {
-            nodes.events.add(new NodeEvent(nowMs - replica.ledForMs(), links.self(), "became the controller"));
+            nodes.events.add(new NodeEvent(nowMs - replica.ledForMs(), links.self(), History.TOOK_OVER));
         }
         History history = replica.machine().history();
         if (nodes.changed.isEmpty()

@@ -2,6 +2,7 @@ package io.surety.control.history;
 
 import io.surety.api.NodeAddress;
 import io.surety.mesh.Links;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public final class Absences {
     /** A node knows of a lost majority only after this long, and after a stall needs as long to hear from the others. */
     public static final long NEWS_MS = 1_500;
 
-    /** A node that takes over later than this after its start found the cluster running. */
+    /** If no node took over within this time of its start, a node found the cluster running. */
     private static final long ELECTION_MS = 10_000;
 
     private static final int MAX_KEPT = 16;
@@ -33,6 +34,7 @@ public final class Absences {
     private record Absence(Kind kind, String what, long fromMs, long untilMs) {}
 
     private final Links links;
+    private final long startedAtMs;
     private volatile List<Absence> kept;
     private long lookedAtMs;
     private boolean hadMajority;
@@ -40,6 +42,7 @@ public final class Absences {
     Absences(Links links) {
         this.links = links;
         this.lookedAtMs = links.platform().clock().monotonicMs();
+        this.startedAtMs = lookedAtMs;
         this.kept = List.of();
     }
 
@@ -62,17 +65,20 @@ public final class Absences {
     /**
      * What took at least half of a span of the cluster's time, if anything did.
      *
-     * @param ledForMs how long this node has been the controller
+     * @param takeoversMs when nodes became the controller, in the cluster's time
      */
-    public @Nullable String during(long fromClusterMs, long untilClusterMs, long ledForMs) {
-        long nowMs = links.platform().clock().monotonicMs();
+    public @Nullable String during(long fromClusterMs, long untilClusterMs, long[] takeoversMs) {
+        long offsetMs = links.platform().clock().monotonicMs() - links.clock().nowMs();
         long lengthMs = untilClusterMs - fromClusterMs;
-        long fromMs = nowMs - (links.clock().nowMs() - fromClusterMs);
+        long fromMs = fromClusterMs + offsetMs;
         return kept.reversed().stream()
                 .filter(each ->
                         2 * (Math.min(each.untilMs, fromMs + lengthMs) - Math.max(each.fromMs, fromMs)) >= lengthMs)
                 .filter(each -> switch (each.kind) {
-                    case NOT_STARTED -> nowMs - ledForMs <= each.untilMs + ELECTION_MS;
+                    case NOT_STARTED ->
+                        Arrays.stream(takeoversMs)
+                                .map(atMs -> atMs + offsetMs)
+                                .anyMatch(atMs -> startedAtMs <= atMs && atMs <= each.untilMs + ELECTION_MS);
                     case CUT_OFF -> true;
                     // Readings were saved without those that had been gone for long.
                     case OTHERS_SILENT -> each.fromMs >= fromMs - lengthMs;

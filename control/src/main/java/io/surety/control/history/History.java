@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /** The record, which the control group replicates. It is bounded, and immutable, so any loop may read it. */
 public final class History {
+    public static final String TOOK_OVER = "became the controller";
+
     public static final History EMPTY = new History(0, 0, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), List.of());
 
     /** Room for every task and stream that a catalog may hold, and for some that were deleted. */
@@ -173,6 +176,11 @@ public final class History {
                         .filter(event -> event.atMs() >= fromMs && event.atMs() < untilMs)
                         .sorted(Comparator.comparingLong(NodeEvent::atMs))
                         .toList());
+    }
+
+    /** When nodes became the controller, as far back as events are kept. */
+    public LongStream takeoversMs() {
+        return events.stream().filter(event -> event.event().equals(TOOK_OVER)).mapToLong(NodeEvent::atMs);
     }
 
     private SortedMap<Key, Account> accountsWith(Entry entry) {

@@ -48,7 +48,7 @@ public final class Debts {
     private final long[] soughtAtHeirs;
     private final int reported;
     private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
-    private final long lost;
+    private final Loss loss;
     private boolean firm;
     private int proven;
     private final LongSet steadyHomes = new LongOpenHashSet();
@@ -85,7 +85,7 @@ public final class Debts {
                 }
             }
         }
-        lost = rhythms.turnover().lost(arrearsBySlide, second.since);
+        loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
         long replacedThrough = rhythms.turnover().replacedThrough(stoppedBySlide, second.since);
         stoppedIn.forEach((id, missed) -> stopped.set(id, missed > replacedThrough));
         inArrears.and(stopped);
@@ -101,7 +101,7 @@ public final class Debts {
     /** By their ids, with those in arrears. */
     BitSet owing() {
         BitSet all = (BitSet) owing.clone();
-        if (lost > 0) {
+        if (loss.pastChance() > 0) {
             all.or(inArrears);
         }
         return all;
@@ -147,7 +147,7 @@ public final class Debts {
                 firm,
                 proven,
                 steadyHomes.size(),
-                lost);
+                loss);
     }
 
     private boolean isDue(long last, Rhythm rhythm) {

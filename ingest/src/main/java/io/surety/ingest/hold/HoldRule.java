@@ -20,6 +20,9 @@ public final class HoldRule {
     /** So many homes that never skip do not all stop in one second by chance. */
     static final int HOMES_PAST_CHANCE = 5;
 
+    /** A few slow keys would take many minutes to repeat as often as a fleet. */
+    private static final int REPEATS_OF_A_SLOW_FLEET = 6;
+
     private HoldRule() {}
 
     /** In a long hold even a small fleet's count is to be trusted, since what it lacks is plainly a backlog. */
@@ -42,7 +45,7 @@ public final class HoldRule {
 
     /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */
     public static boolean mayLack(Roll own, Debts.Second second, double below) {
-        return own.keys().owing() + own.keys().lost() > 0
+        return own.keys().owing() + own.keys().loss().keys() > 0
                 || hasFallen(own, below)
                 || own.before().isUnderMeasure(own.readings())
                 || isSilent(own, second, below);
@@ -75,7 +78,7 @@ public final class HoldRule {
     private static boolean lacksKeys(Roll roll, double below) {
         Roll.Keys keys = roll.keys();
         Roll.Fleet fleet = roll.fleet();
-        if (fleet.repeats() < FLEET) {
+        if (fleet.repeats() < (roll.before().seconds() < FLEET ? FLEET : REPEATS_OF_A_SLOW_FLEET)) {
             return false;
         }
         // Among keys that report on change, a few keep a rhythm by luck. Unless the count bears them out, it takes
@@ -98,7 +101,7 @@ public final class HoldRule {
     /** Lost keys count by their share of the fleet, since nothing says in which seconds they would have reported. */
     private static double shareReported(Roll roll, long owing) {
         return shareOf(roll.keys().reported(), owing)
-                * shareOf(roll.fleet().present(), roll.keys().lost());
+                * shareOf(roll.fleet().present(), roll.keys().loss().pastChance());
     }
 
     private static double shareOf(long here, long missing) {

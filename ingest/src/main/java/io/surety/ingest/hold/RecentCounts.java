@@ -191,10 +191,11 @@ public final class RecentCounts {
             return false;
         }
         double least = (double) sorted[0];
+        double median = (double) sorted[sorted.length / 2];
         // Fewer seconds than a minute's show less of how far a count can fall.
-        double fall = (double) (sorted[sorted.length / 2] - sorted[0]) * (SECONDS - UNPROVEN_SECONDS) / sorted.length;
+        double fall = (median - least) * (SECONDS - UNPROVEN_SECONDS) / sorted.length;
         boolean exact = sorted[0] == sorted[sorted.length - 1] && least >= exactFrom;
-        double chance = exact ? 0 : Math.max(3 * Math.sqrt(least), 2 * fall);
+        double chance = exact ? 0 : Math.max(3 * Math.sqrt(median), 2 * fall);
         return ((double) count + chance) / least < share;
     }
 }

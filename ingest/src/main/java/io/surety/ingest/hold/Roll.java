@@ -50,13 +50,12 @@ public record Roll(
      * @param firm whether some key owes it that never skips
      * @param proven those that owe it whose rhythms are tight, and cannot be luck
      * @param steadyHomes the homes of those of them that never skip, as far as that matters
-     * @param lost how many keys the whole fleet is down by, of those that stopped in seconds which have closed
      */
     public record Keys(
-            long reported, long owing, long mostOfOneHome, boolean firm, long proven, long steadyHomes, long lost) {
+            long reported, long owing, long mostOfOneHome, boolean firm, long proven, long steadyHomes, Loss loss) {
         /** Of a second that takes no more readings, and so is owed none. */
-        public static Keys settled(long reported) {
-            return new Keys(reported, 0, 0, false, 0, 0, 0);
+        public static Keys settled(long reported, Loss loss) {
+            return new Keys(reported, 0, 0, false, 0, 0, loss);
         }
 
         private Keys plus(Keys other) {
@@ -67,14 +66,20 @@ public record Roll(
                     firm || other.firm,
                     proven + other.proven,
                     steadyHomes + other.steadyHomes,
-                    lost + other.lost);
+                    loss.plus(other.loss));
         }
     }
 
     /** Of a partition that has only later seconds. */
     public static Roll ofHeir(long nextFilled, long backlogAtMs) {
         return new Roll(
-                new Fleet(0, 0, 0, 0, 0, 0), Keys.settled(0), 0, RecentCounts.NONE, false, nextFilled, backlogAtMs);
+                new Fleet(0, 0, 0, 0, 0, 0),
+                Keys.settled(0, Loss.NONE),
+                0,
+                RecentCounts.NONE,
+                false,
+                nextFilled,
+                backlogAtMs);
     }
 
     public Roll with(Keys other) {
@@ -107,8 +112,8 @@ public record Roll(
                 .putVarint(keys.mostOfOneHome)
                 .putBoolean(keys.firm)
                 .putVarint(keys.proven)
-                .putVarint(keys.steadyHomes)
-                .putVarint(keys.lost);
+                .putVarint(keys.steadyHomes);
+        keys.loss.write(out);
         before.write(out.putVarint(readings));
         out.putBoolean(hasRoom).putLong(nextFilled).putLong(backlogAtMs);
     }
@@ -124,7 +129,7 @@ public record Roll(
                         in.getBoolean(),
                         in.getVarint(),
                         in.getVarint(),
-                        in.getVarint()),
+                        Loss.read(in)),
                 in.getVarint(),
                 RecentCounts.read(in),
                 in.getBoolean(),

@@ -4,8 +4,6 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMaps;
 
 /** When keys have lately come on. That tells a fleet that churns from one that is falling silent step by step. */
 final class Turnover {
@@ -42,7 +40,7 @@ final class Turnover {
     }
 
     void writeOffThrough(long slide) {
-        writtenOffThrough = slide;
+        writtenOffThrough = Math.max(writtenOffThrough, slide);
     }
 
     void closedThrough(long slide) {
@@ -51,41 +49,17 @@ final class Turnover {
         }
     }
 
-    /**
-     * How many keys the fleet is down by at a slide, against any earlier time. One is left to chance for each second since
-     * then in which some came on or stopped.
-     *
-     * @param stopped by slide, the keys that stopped in it and are still away
-     */
-    long lost(Long2IntMap stopped, long slide) {
-        long lost = 0;
-        for (Long2IntMap.Entry net : netChanges(stopped, slide).long2IntEntrySet()) {
-            long each = net.getLongKey();
-            int chance = (stopped.containsKey(each) ? 1 : 0) + (changes.get(each) > 0 ? 1 : 0);
-            lost = Math.max(0, lost - net.getIntValue() - chance);
-        }
-        return lost;
+    /** @param stopped by slide, the keys that stopped in it and are still away */
+    Loss lossBefore(long slide, Long2IntMap stopped) {
+        long first = Math.max(slide - SECONDS, writtenOffThrough + 1);
+        return new Loss(changes, new Long2IntAVLTreeMap(stopped)).between(first, Long.MAX_VALUE);
     }
 
     /** The keys that stopped in the slides up to this one are written off, or others have made up for them all. */
     long replacedThrough(Long2IntMap stopped, long slide) {
-        long through = writtenOffThrough;
-        long down = 0;
-        for (Long2IntMap.Entry net : netChanges(stopped, slide).long2IntEntrySet()) {
-            down = Math.max(0, down - net.getIntValue());
-            through = down == 0 ? net.getLongKey() : through;
-        }
         // The newest may be the first of an outage, whatever has come on beside them.
-        return Math.max(writtenOffThrough, Math.min(through, slide - RecentCounts.UNPROVEN_SECONDS));
-    }
-
-    private Long2IntSortedMap netChanges(Long2IntMap stopped, long slide) {
-        if (stopped.isEmpty()) {
-            return Long2IntSortedMaps.EMPTY_MAP;
-        }
-        Long2IntAVLTreeMap all = new Long2IntAVLTreeMap(changes.tailMap(slide - SECONDS));
-        stopped.forEach((each, keys) -> all.addTo(each, -keys));
-        return all.tailMap(writtenOffThrough + 1);
+        long newest = slide - RecentCounts.UNPROVEN_SECONDS;
+        return Math.max(writtenOffThrough, Math.min(lossBefore(slide, stopped).madeUpThrough(), newest));
     }
 
     long heapBytes() {
@@ -93,15 +67,13 @@ final class Turnover {
     }
 
     void write(ByteWriter out) {
-        out.putSigned(writtenOffThrough).putVarint(changes.size());
-        changes.forEach((slide, change) -> out.putSigned(slide).putSigned(change));
+        out.putSigned(writtenOffThrough);
+        Loss.writeBySlide(out, changes);
     }
 
     static Turnover read(ByteReader in) {
         Turnover read = new Turnover(in.getSigned());
-        for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            read.changes.put(in.getSigned(), Math.toIntExact(in.getSigned()));
-        }
+        read.changes.putAll(Loss.readBySlide(in));
         return read;
     }
 }

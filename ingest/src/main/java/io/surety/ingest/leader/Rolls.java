@@ -3,6 +3,7 @@ package io.surety.ingest.leader;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.Habits;
+import io.surety.ingest.hold.Loss;
 import io.surety.ingest.hold.RecentCounts;
 import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
@@ -69,8 +70,14 @@ public final class Rolls {
         }
         Roll.Keys keys = debts != null && slide > store.closedThrough()
                 ? debts.count()
-                : Roll.Keys.settled(habits().closed().keysIn(slide));
+                : Roll.Keys.settled(habits().closed().keysIn(slide), lossBefore(slide));
         return new RollCall.Answer(of(slide, call.since(), keys), LongList.of());
+    }
+
+    /** For a slide that has closed here. This partition's new keys may have replaced another's. */
+    private Loss lossBefore(long slide) {
+        Debts next = debtsIfOpen(store.closedThrough() + 1, machine.clockMs());
+        return next == null ? Loss.NONE : next.count().loss().between(Long.MIN_VALUE, slide);
     }
 
     /** A second that has refused a reading for its rate takes no more, so it is owed nothing and lacks nothing. */
@@ -88,7 +95,7 @@ public final class Rolls {
         }
         return new Roll(
                 habits().rhythms().census(knownAfter(), Math.min(since, waitsSince)),
-                full ? Roll.Keys.settled(keys.reported()) : keys,
+                full ? Roll.Keys.settled(keys.reported(), Loss.NONE) : keys,
                 readings,
                 before,
                 !full && readings < allowances.allowance(slide),

@@ -148,7 +148,7 @@ final class Warden {
                     machine.closableThrough(nowMs),
                     own.readings(),
                     Math.round(own.before().mean()),
-                    outcome.isShort() ? own.keys().owing() + own.keys().lost() : 0,
+                    outcome.isShort() ? own.keys().owing() + own.keys().loss().keys() : 0,
                     silent == null
                             ? debts.owingHomes()
                             : silent.awaitedPast(slide - 1).size(),

@@ -28,7 +28,7 @@ public sealed interface Command {
             case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
             case Fence.TAG -> new Fence(in.getSigned());
             case Inherit.TAG -> new Inherit(in.getSigned());
-            case Import.TAG -> new Import(Extract.read(in));
+            case Import.TAG -> new Import(Extract.read(in, version));
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
             case Answer.TAG -> new Answer(in.getSigned(), in.getLong());
             case Foresee.TAG -> new Foresee(in.getLong(), Sequel.read(in));

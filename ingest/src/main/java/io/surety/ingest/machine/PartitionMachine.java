@@ -19,7 +19,6 @@ import io.surety.ingest.log.LoanReply;
 import io.surety.ingest.log.SentBatch;
 import io.surety.protocol.Column;
 import io.surety.protocol.Outage;
-import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -38,17 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
 public final class PartitionMachine implements ReplicatedMachine<Object> {
-    /** A long hold ends over several entries, each of which keeps the loop for some milliseconds. */
-    private static final int MOST_UNPACKED_AN_ENTRY = 1 << 19;
-
-    /** The same for a hold of many small seconds. */
-    private static final int MOST_CLOSES_AN_ENTRY = 1 << 10;
-
-    /** They stay on the heap. While results go without silent homes no fence is set, so it lies within seconds of a hold's start. */
-    private static final int MOST_EARLY_IMPORTS = 64;
-
-    private static final String SNAPSHOT = "a partition's snapshot";
-
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
     public record Results(List<Object> byCommand) {}
 
@@ -69,6 +57,8 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Spiller spiller;
     private final Footprint footprint;
     private final Agreement agreement;
+    private final Closes closes;
+    private final Imports imports;
     private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
             (_, _) -> CompletableFuture.completedFuture(false);
 
@@ -77,8 +67,6 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private long unnamedByLastTwo;
     private long clockMs;
-    private long unpackedInEntry;
-    private int closesInEntry;
     private boolean stopped;
 
     public PartitionMachine(
@@ -103,6 +91,8 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         spiller = new Spiller(store, spills, occupancy, judge);
         footprint = new Footprint(store, listener::mostCachedBytes);
         agreement = new Agreement(store);
+        closes = new Closes(store, spills, holds, cutoffs, allowances, judge);
+        imports = new Imports(store, tenure, early, table, holds, closes, judge);
         store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
@@ -127,7 +117,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** What the next extract of a split's child must skip. */
     public int imported() {
-        return table == null ? store.rowsIn(store.closedThrough() + 1) : table.importedBuckets();
+        return imports.taken();
     }
 
     public Spills spills() {
@@ -207,7 +197,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** Whether the next slide to close early is its parent's. */
     public boolean wantsEarlyImport() {
-        return early.through() < tenure.after() && tenure.after() <= store.closedThrough() + MOST_EARLY_IMPORTS;
+        return imports.wantsEarly();
     }
 
     /** Whether a slide is the next to close early, and has every reading that came in time for it. */
@@ -285,13 +275,12 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         if (flaw() != null) {
             return new Results(results);
         }
-        unpackedInEntry = 0;
-        closesInEntry = 0;
+        closes.beginEntry();
         if (store.widen(entry.nullable())) {
             judge.followColumns();
         }
         holds.follow(entry.version());
-        followTiles(entry.version() >= Formats.TILES);
+        imports.followTiles(entry.version() >= Formats.TILES);
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         followTerms(entry, endMs);
@@ -342,11 +331,10 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** The bytes of a snapshot that is not to be stored here. */
     public byte[] state() {
-        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.likelyWrittenBytes() + spills.heapBytes()))
-                .putByte(Formats.VERSION)
-                .putVarint(neededBytes())
-                .putSigned(store.closedThrough());
-        spills.needed().write(out).putSigned(clockMs);
+        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.likelyWrittenBytes() + spills.heapBytes()));
+        new SnapshotHead(Formats.VERSION, neededBytes(), store.closedThrough(), spills.needed())
+                .write(out)
+                .putSigned(clockMs);
         tenure.write(out);
         allowances.write(out);
         cutoffs.write(out);
@@ -363,17 +351,13 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
-        ByteReader in = new ByteReader(snapshot);
-        int version = Formats.readVersion(in, SNAPSHOT);
-        long moreBytes = readNeededBytes(in, version) - neededBytes();
-        long closedThrough = in.getSigned();
-        Spills.Range named = readSpills(in, version);
-        return listener.mayGrowBy(moreBytes)
+        SnapshotHead head = SnapshotHead.read(new ByteReader(snapshot));
+        return listener.mayGrowBy(head.neededBytes() - neededBytes())
                 .thenCompose(fits -> fits && !stopped
-                        ? spillsSecured.apply(named, sender)
+                        ? spillsSecured.apply(head.spills(), sender)
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(secured -> secured && !stopped
-                        ? listener.maySkipTo(closedThrough, sender)
+                        ? listener.maySkipTo(head.closedThrough(), sender)
                         : CompletableFuture.completedFuture(false));
     }
 
@@ -383,16 +367,15 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             return;
         }
         ByteReader in = new ByteReader(snapshot);
-        int version = Formats.readVersion(in, SNAPSHOT);
-        var _ = readNeededBytes(in, version);
-        long closedThrough = in.getSigned();
-        unnamedByLast = readSpills(in, version).after();
+        SnapshotHead head = SnapshotHead.read(in);
+        int version = head.version();
+        unnamedByLast = head.spills().after();
         unnamedByLastTwo = unnamedByLast;
         clockMs = in.getSigned();
         tenure.restore(in);
         allowances.restore(in, version);
         cutoffs.restore(in, version, allowances.terms(), clockMs);
-        holds.restore(in, version, closedThrough);
+        holds.restore(in, version, head.closedThrough());
         loans.restore(in, version);
         store.restore(in, Formats.openKindsIn(version));
         if (version < Formats.SPILLS) {
@@ -424,14 +407,6 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return Room.bytesOf(store.schema(), store.keys().weight(), occupancy.openWeight()) + occupancy.tableBytes();
     }
 
-    private static long readNeededBytes(ByteReader in, int version) {
-        return version < Formats.SIZED_SNAPSHOTS ? 0 : in.getVarint();
-    }
-
-    private static Spills.Range readSpills(ByteReader in, int version) {
-        return version < Formats.SPILLS ? Spills.Range.NONE : Spills.Range.read(in);
-    }
-
     /** Does nothing at a replica that matches its leader. */
     private void keepInStep(Entry entry) {
         // Some replicas have closed every slide up to the floor.
@@ -441,23 +416,12 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             closed = Math.max(closed, witness.outcomes().getLast().closedThrough());
         }
         if (flaw() == null && closed > store.closedThrough()) {
-            catchUp(Math.min(closed, closableThrough(clockMs)));
-        }
-    }
-
-    /** Release 0.3.0 could leave a replica with other spills than its leader's, which no entry will call back. */
-    private void catchUp(long through) {
-        try {
-            while (store.closedThrough() < through) {
-                long slide = store.oldestPacked(through);
-                spills.takeBackOwn(slide);
-                close(slide);
-                allowances.forgetClosed();
+            try {
+                closes.catchUp(Math.min(closed, closableThrough(clockMs)), clockMs);
+            } catch (MissingSlidesException missing) {
+                agreement.part("lacks readings that only it had spilled: " + missing.getMessage());
             }
-        } catch (MissingSlidesException missing) {
-            agreement.part("lacks readings that only it had spilled: " + missing.getMessage());
         }
-        judge.recount();
     }
 
     private void followTerms(Entry entry, long endMs) {
@@ -467,15 +431,6 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         if (heldNothing && outage != null && !cutoffs.oldRules() && holds.old() != null) {
             oldHolds().outageAdded(outage, endMs);
         }
-    }
-
-    /** A slide that was imported in part came in the order of its values, so it must begin again in that of its keys. */
-    private void followTiles(boolean tiled) {
-        if (tiled && !store.isPlacing() && store.closedThrough() < tenure.after()) {
-            store.discard(store.closedThrough() + 1);
-            judge.recount();
-        }
-        store.setPlacing(tiled);
     }
 
     private OldHolds oldHolds() {
@@ -512,11 +467,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                     early.closeNext(close.fallen(), close.back(), clockMs);
                 }
             }
-            case Command.ImportEarly(EarlySlide slide) -> {
-                if (slide.slide() == early.through() + 1 && wantsEarlyImport() && store.hasIdsFor(slide.batches())) {
-                    early.takeIn(slide, clockMs);
-                }
-            }
+            case Command.ImportEarly(EarlySlide slide) -> imports.takeIn(slide, clockMs);
             case Command.Settle settle ->
                 Optional.ofNullable(early.present())
                         .ifPresent(hold -> hold.settle(settle.homes(), settle.quietSinceMs()));
@@ -536,7 +487,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             case Command.Recount recount -> holds.takeIn(recount);
             case Command.Await(long through) -> holds.backlog().holdThrough(through);
             case Command.ClosedEverywhere(long through) -> holds.closedEverywhere(through);
-            case Command.Import(Extract extract) -> takeIn(extract);
+            case Command.Import(Extract extract) -> imports.takeIn(extract, clockMs);
             case Command.Recall(List<Spills.Returned> pages) -> {
                 pages.forEach(spills::takeBack);
                 judge.recount();
@@ -562,58 +513,11 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
                 : Math.max(loans.newest(), allowances.newestDealings() + Allowances.LOAN_SLIDES_AHEAD);
     }
 
-    private void takeIn(Extract extract) {
-        // A derived stream's partition may have been fenced since its leader proposed this.
-        boolean own = extract.after() < tenure.through() && extract.through() <= tenure.through();
-        boolean next = extract.after() == store.closedThrough() && extract.skipped() == imported();
-        // One that does not fit changes nothing. Its source keeps the rows, and the leader offers them again.
-        if (own && next && store.hasIdsFor(extract.batches())) {
-            if (table != null) {
-                table.takeIn(extract, store);
-            } else {
-                for (byte[] batch : extract.batches()) {
-                    ReadingBatch readings = ReadingBatch.decode(store.schema(), batch);
-                    early.meetAll(readings);
-                    store.addAll(readings);
-                }
-            }
-
-            close(extract.through());
-            judge.recount();
-        }
-    }
-
     private void advanceClock(long stampMs) {
         clockMs = Math.max(clockMs, stampMs);
         cutoffs.advance(clockMs);
         long due = Math.min(Math.min(closableThrough(clockMs), loans.freeThrough()), spills.oldestSlide() - 1);
-        long closedBefore = store.closedThrough();
-        while (store.closedThrough() < due && mayCloseMore()) {
-            long through = holds.releasedThrough(due, clockMs);
-            if (through == store.closedThrough()) {
-                break;
-            }
-            through = store.oldestPacked(through);
-            unpackedInEntry += store.packedRowsIn(through);
-            closesInEntry++;
-            close(through);
-            allowances.forgetClosed();
-        }
-        if (store.closedThrough() > closedBefore) {
-            judge.recount();
-        }
+        closes.closeReleased(due, clockMs);
         holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), clockMs);
-    }
-
-    private boolean mayCloseMore() {
-        return unpackedInEntry < MOST_UNPACKED_AN_ENTRY && (closesInEntry < MOST_CLOSES_AN_ENTRY || cutoffs.oldRules());
-    }
-
-    /** The caller has the judge recount, once for many closes, since that visits every open slide. */
-    private void close(long through) {
-        if (through > store.closedThrough()) {
-            holds.closing(through, clockMs);
-            store.closeThrough(through);
-        }
     }
 }

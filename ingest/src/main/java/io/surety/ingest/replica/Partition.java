@@ -197,7 +197,8 @@ public final class Partition {
     public Extract extract(HashRange keys, long after, int skipped, long limit, int mostBytes, boolean withBase) {
         TableHistory table = machine.table();
         if (table == null) {
-            return Extract.of(blocks(), keys, after, skipped, limit, mostBytes);
+            return Extract.of(blocks(), keys, after, skipped, limit, mostBytes)
+                    .withWrittenOff(machine.holds().habits().rhythms().writtenOffThrough());
         }
 
         return new TableExtracts(table, spec.schema(), keys, mostBytes).next(after, skipped, limit, withBase);

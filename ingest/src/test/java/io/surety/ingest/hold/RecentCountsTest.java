@@ -7,18 +7,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecentCountsTest {
     @Test
-    void chanceAloneMakesHardlyAnySecondShort() {
-        assertThat(shortByChance()).isLessThanOrEqualTo(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "after an even minute, the margin is within reach of chance",
-            withExceptions = AssertionError.class)
     void chanceAloneMakesNoSecondShort() {
         assertThat(shortByChance()).isZero();
     }

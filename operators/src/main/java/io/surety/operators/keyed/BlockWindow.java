@@ -5,6 +5,7 @@ import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.Bookmark;
+import io.surety.operators.keyed.aggregate.Copyable;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Restorable;
@@ -238,13 +239,30 @@ final class BlockWindow {
 
     /** Whether a checkpoint now would lead to the window that ends at {@code end}, or a later one. */
     boolean canWrite(long end) {
-        return grouping.isStable()
-                && isBetweenSlides()
+        return grouping.isStable() && canCopy(end) && accumulators.stream().allMatch(Restorable.class::isInstance);
+    }
+
+    /** The same for a copy. */
+    boolean canCopy(long end) {
+        return isBetweenSlides()
                 && entered.through() <= end
                 && expired.through() <= Math.max(origin, end - plan.windowSeconds())
                 && !isEmpty()
                 && failure() == null
-                && accumulators.stream().allMatch(Restorable.class::isInstance);
+                && accumulators.stream().allMatch(Copyable.class::isInstance);
+    }
+
+    /** This one must be new. */
+    void copyFrom(BlockWindow other) {
+        expired = other.expired;
+        entered = other.entered;
+        seen = entered;
+        grouping.copyFrom(other.grouping);
+        makeRoom(other.groupCapacity);
+        for (int index = 0; index < accumulators.size(); index++) {
+            ((Copyable) accumulators.get(index)).copyFrom((Copyable) other.accumulators.get(index));
+        }
+        touched.addEverything();
     }
 
     void write(ByteWriter out) {

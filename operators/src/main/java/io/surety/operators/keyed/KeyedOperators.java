@@ -176,7 +176,7 @@ public final class KeyedOperators {
     }
 
     /**
-     * Works towards other operators that start at a result, from as much of their state as can be saved. Null until that is done.
+     * Works towards other operators that start at a result, from as much of their state as can be copied. Null until that is done.
      *
      * @param blocks it has all that these have read
      */
@@ -188,10 +188,9 @@ public final class KeyedOperators {
         KeyedOperators fork =
                 new KeyedOperators(plan, blocks, indexes, origin, firstResult, windowEnd, globals, sliceReadings);
         for (int index = 0; index < windows.size(); index++) {
-            if (windows.get(index).window().canWrite(windowEnd)) {
-                ByteWriter saved = new ByteWriter();
-                windows.get(index).window().write(saved);
-                fork.windows.get(index).window().restore(new ByteReader(saved.toBytes()), windowEnd);
+            BlockWindow own = windows.get(index).window();
+            if (own.canCopy(windowEnd)) {
+                fork.windows.get(index).window().copyFrom(own);
             }
         }
         return fork;

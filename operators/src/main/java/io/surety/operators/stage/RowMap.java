@@ -32,6 +32,19 @@ public final class RowMap {
         firstWithHash.defaultReturnValue(ABSENT);
     }
 
+    /** This one must be new. Each row keeps its number. */
+    public void copyFrom(RowMap other) {
+        for (int number = 0; number < other.limit(); number++) {
+            if (other.has(number)) {
+                rows.set(number, other.get(number));
+            }
+        }
+        firstWithHash.putAll(other.firstWithHash);
+        nextWithHash.addAll(other.nextWithHash);
+        hashes.addAll(other.hashes);
+        free.addAll(other.free);
+    }
+
     /** Every number is below this. */
     public int limit() {
         return nextWithHash.size();

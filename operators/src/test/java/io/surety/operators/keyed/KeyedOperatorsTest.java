@@ -54,6 +54,36 @@ class KeyedOperatorsTest {
         check(Plans.of(1, List.of(Plans.byKey(60, Kind.QUANTILE_EXCEEDS, Plans.LOAD))), new SplittableRandom(~seed));
     }
 
+    /** With a hundred readings a second, the values are in a tree. */
+    @ParameterizedTest
+    @CsvSource({"QUANTILE, 2", "QUANTILE, 100", "MAX, 2", "COUNT_DISTINCT, 2"})
+    void aForkDoesNotReadTheWindowAgain(Kind kind, int perSlide) {
+        SplittableRandom random = new SplittableRandom(1);
+        NavigableMap<Long, List<Sample>> slides = new TreeMap<>();
+        LongStream.rangeClosed(1, 500)
+                .forEach(slide -> slides.put(
+                        slide,
+                        random.longs(perSlide, 0, 1_000_000)
+                                .sorted()
+                                .mapToObj(load -> new Sample(0, "a", 1, load, 0))
+                                .toList()));
+        SampleBlocks blocks = new SampleBlocks(slides, 0, random, 0);
+        blocks.closeThrough(500);
+        QueryPlan plan = Plans.of(1, List.of(Plans.byKey(200, kind, Plans.LOAD)));
+        Globals none = Globals.ofEmptyWindows(plan);
+        KeyedOperators exact = new KeyedOperators(plan, blocks, disk.indexes(), 0, 1, 250, none);
+        settle(exact);
+        long loaded = blocks.readingsRead();
+
+        KeyedOperators fork = exact.fork(blocks, disk.indexes().fork(250), 0, 250, none);
+        settle(fork);
+
+        assertThat(blocks.readingsRead()).isEqualTo(loaded);
+        for (long end = 250; end <= 500; end++) {
+            assertThat(rowsAt(exact, end, none)).isEqualTo(rowsAt(fork, end, none));
+        }
+    }
+
     @Test
     void idleYearsTakeOneCall() {
         long later = 1_000_000_000;
@@ -171,10 +201,49 @@ class KeyedOperatorsTest {
         assertThat(items.keySet())
                 .allMatch(slide -> slide >= firstResult && slide % plan.slideSeconds() == plan.offsetSeconds());
         checkRows(plan, scenario, firstResult, items);
+        checkForks(
+                plan,
+                scenario,
+                firstResult,
+                new SplittableRandom(scenario.slides().size()));
         for (QueryPlan each : List.of(plan, Plans.withGlobalOver(3600, plan))) {
             assertThat(run(each, scenario, firstResult, random, true)).containsExactlyEntriesOf(items);
             assertThat(runFromCheckpoints(each, scenario, firstResult, random)).containsExactlyEntriesOf(items);
         }
+    }
+
+    /** Forks every few results. Both then run on, and must not disturb each other. */
+    private static void checkForks(QueryPlan plan, Scenario scenario, long firstResult, SplittableRandom random) {
+        long origin = scenario.origin();
+        SampleBlocks blocks = new SampleBlocks(scenario.slides(), origin, random, 0);
+        ValueIndexes indexes = new IndexDisk().indexes(TINY_RUNS);
+        KeyedOperators exact =
+                new KeyedOperators(plan, blocks, indexes, origin, firstResult, origin, Globals.ofEmptyWindows(plan));
+        KeyedOperators fork = null;
+        for (long end = firstResult; end <= scenario.end(); end += plan.slideSeconds()) {
+            Globals globals = scenario.globalsAt(plan, end);
+            while (fork == null) {
+                fork = exact.fork(blocks, indexes.fork(end - plan.slideSeconds()), origin, end, globals);
+            }
+            blocks.closeThrough(end);
+            assertThat(rowsAt(exact, end, globals)).isEqualTo(rowsAt(fork, end, globals));
+            if (random.nextInt(25) == 0) {
+                fork.close();
+                fork = null;
+            }
+        }
+    }
+
+    private static RowChanges rowsAt(KeyedOperators operators, long windowEnd, Globals globals) {
+        settle(operators);
+        operators.skipTo(windowEnd, globals);
+        settle(operators);
+        return operators.wholeRows();
+    }
+
+    private static void settle(KeyedOperators operators) {
+        assertThat(IntStream.range(0, 100_000).anyMatch(_ -> operators.settle()))
+                .isTrue();
     }
 
     /** Restarts every few slides, from the last of the checkpoints that it takes now and then. */

@@ -8,7 +8,9 @@ import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.Changing;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Sighting;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,11 +56,43 @@ final class LateReadingsAreRefused {
                 }
             }
         }
-        if (!history.setup.closesEarly()) {
-            ShortSecondsAreHeld.check(history, counted);
-            ThinSecondsAreHeld.check(history, counted);
+        Outage outage = history.setup.stream().outage();
+        if (outage != null) {
+            Map<Place, Attempt> refused = refusedBeforeDeadline(history, outage, counted);
+            ShortSecondsAreHeld.check(evidence, outage, refused, counted);
+            ThinSecondsAreHeld.check(history, outage, refused, counted);
         }
         OnlyShortSecondsAreHeld.check(evidence, counted);
+    }
+
+    /** One for each second that closed before it had to. */
+    private static Map<Place, Attempt> refusedBeforeDeadline(History history, Outage outage, Set<Reading> counted) {
+        Map<Object, List<Reading>> byHome = counted.stream()
+                .collect(Collectors.groupingBy(reading -> reading.key().getFirst()));
+        Map<Place, Attempt> refused = new HashMap<>();
+        for (Attempt attempt : history.attempts) {
+            Reading reading = attempt.reading();
+            if (attempt.verdict() == Verdict.LATE
+                    && attempt.latestClockMs() < attempt.slide() * 1000 + outage.latenessMs()
+                    && (!history.setup.closesEarly()
+                            || wasSilent(
+                                    reading, byHome.getOrDefault(reading.key().getFirst(), List.of())))) {
+                refused.put(Place.of(history, reading, attempt.slide()), attempt);
+            }
+        }
+        return refused;
+    }
+
+    /** Whether a reading's key had reported every second until then, and its home has nothing in that second. */
+    private static boolean wasSilent(Reading reading, List<Reading> ofHome) {
+        LongSummaryStatistics before = ofHome.stream()
+                .filter(other -> other.key().equals(reading.key()) && other.second() < reading.second())
+                .mapToLong(Reading::second)
+                .distinct()
+                .summaryStatistics();
+        return before.getCount() >= 8
+                && before.getMin() + before.getCount() == reading.second()
+                && ofHome.stream().noneMatch(other -> other.second() == reading.second());
     }
 
     /** Whether some attempt can have saved the reading. */

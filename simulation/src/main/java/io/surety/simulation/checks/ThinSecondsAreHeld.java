@@ -1,7 +1,6 @@
 package io.surety.simulation.checks;
 
 import io.surety.protocol.Outage;
-import io.surety.protocol.Verdict;
 import io.surety.reference.Reading;
 import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
@@ -23,18 +22,7 @@ final class ThinSecondsAreHeld {
 
     private ThinSecondsAreHeld() {}
 
-    static void check(History history, Set<Reading> counted) {
-        Outage outage = history.setup.stream().outage();
-        if (outage == null) {
-            return;
-        }
-        Map<Place, Attempt> refused = new HashMap<>();
-        for (Attempt attempt : history.attempts) {
-            if (attempt.verdict() == Verdict.LATE
-                    && attempt.latestClockMs() < attempt.slide() * 1000 + outage.latenessMs()) {
-                refused.put(Place.of(history, attempt.reading(), attempt.slide()), attempt);
-            }
-        }
+    static void check(History history, Outage outage, Map<Place, Attempt> refused, Set<Reading> counted) {
         long first = history.firstResults.getOrDefault(history.setup.ledger().name(), Long.MAX_VALUE);
         refused.forEach((place, attempt) -> {
             long slide = place.slide();

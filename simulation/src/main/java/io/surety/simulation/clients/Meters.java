@@ -10,6 +10,11 @@ import java.util.List;
 final class Meters {
     private static final long FIRST_HOME = -1_000_000;
 
+    /** By then their rhythms are proven. Each step takes a twenty-fifth of them, which is too few to be held for. */
+    private static final int SPREADS_AFTER_SECONDS = 18;
+
+    private static final int STEPS = 5;
+
     /** What one meter in three does, where the others report every second. */
     private enum Quirk {
         NONE,
@@ -23,6 +28,7 @@ final class Meters {
     private final BitSet away = new BitSet();
     private final int count;
     private final boolean mostReport;
+    private final boolean spreads;
     private List<Reading> backlog = new ArrayList<>();
     private long lastSecond = Long.MIN_VALUE;
     private long silentThrough = Long.MIN_VALUE;
@@ -34,6 +40,7 @@ final class Meters {
         this.dice = dice;
         this.count = count;
         quirk = count == 0 ? Quirk.NONE : dice.pick(List.of(Quirk.values()));
+        spreads = count > 0 && dice.chance(0.25);
     }
 
     List<Reading> next(long clockMs) {
@@ -41,7 +48,11 @@ final class Meters {
         long second = Math.floorDiv(clockMs, 1000);
         if (count > 0 && second > lastSecond) {
             lastSecond = second;
-            if (++seconds > Clients.WARM_UP_SECONDS
+            int step = ++seconds - SPREADS_AFTER_SECONDS;
+            if (spreads && step <= STEPS) {
+                silentThrough = second + 5;
+                silentMeters = Math.max(0, step) * (count / 25);
+            } else if (seconds > Clients.WARM_UP_SECONDS
                     && second > silentThrough
                     && backlog.isEmpty()
                     && dice.chance(0.2)) {

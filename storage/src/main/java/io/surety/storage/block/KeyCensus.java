@@ -8,21 +8,17 @@ import java.util.function.LongPredicate;
  * @param uncounted the keys of such homes, among {@code all}
  */
 public record KeyCensus(long all, long uncounted) {
-    /** A key that has sent nothing for this long before a hold, nor in the window, has left the fleet. */
-    private static final long LEFT_AFTER_SECONDS = 300;
-
     /** Takes the homes that are withheld, and those of them whose last rows are known, if only to be none. */
     public static KeyCensus of(BlockStore store, long windowStart, LongPredicate withheld, LongPredicate counted) {
         HashKeyTable keys = store.keys();
         Homes homes = new Homes(store.schema());
-        long since = Math.min(windowStart, store.closedThrough() - LEFT_AFTER_SECONDS);
         long all = 0;
         long uncounted = 0;
         for (int id = 0; id < keys.idLimit(); id++) {
             if (keys.hasReadingPast(id, store.floor())) {
                 long home = homes.of(keys, id);
                 boolean lacking = withheld.test(home);
-                all += lacking || keys.hasReadingPast(id, since) ? 1 : 0;
+                all += lacking || keys.hasReadingPast(id, windowStart) ? 1 : 0;
                 uncounted += lacking && !counted.test(home) ? 1 : 0;
             }
         }

@@ -19,6 +19,13 @@ final class CandidateQueues {
     private int[] tails = new int[0];
     private long bytes;
 
+    void copyFrom(CandidateQueues other) {
+        Arrays.setAll(queues, group -> other.queues[group].clone());
+        heads = other.heads.clone();
+        tails = other.tails.clone();
+        bytes = other.bytes;
+    }
+
     void grow(int groupLimit) {
         int before = queues.length;
         queues = Arrays.copyOf(queues, groupLimit);

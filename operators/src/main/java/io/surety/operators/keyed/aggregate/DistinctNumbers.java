@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** COUNT(DISTINCT) of anything but text. A value counts until its last copy is removed. */
-final class DistinctNumbers implements Aggregator {
+final class DistinctNumbers implements Aggregator, Copyable {
     private static final int BYTES_PER_TABLE = 72 + 2 * (16 + Long.BYTES);
     private static final int BYTES_PER_SLOT = 2 * Long.BYTES;
 
@@ -28,6 +28,15 @@ final class DistinctNumbers implements Aggregator {
     private @Nullable Table[] tables = {};
     private int[] arriving = {};
     private long tableBytes;
+
+    @Override
+    public void copyFrom(Copyable source) {
+        for (int group = 0; group < tables.length; group++) {
+            Table table = ((DistinctNumbers) source).tables[group];
+            tables[group] = table == null ? null : (Table) table.clone();
+        }
+        tableBytes = source.growingBytes();
+    }
 
     @Override
     public void grow(int groupLimit) {

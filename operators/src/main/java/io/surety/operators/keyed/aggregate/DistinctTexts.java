@@ -3,7 +3,7 @@ package io.surety.operators.keyed.aggregate;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /** COUNT(DISTINCT) of text. A text counts until its last copy is removed. */
-final class DistinctTexts implements Aggregator {
+final class DistinctTexts implements Aggregator, Copyable {
     /** Two slots of the table, an entry, and a string with its array. */
     private static final int BYTES_PER_TEXT = 24 + 24 + 24 + 16;
 
@@ -12,6 +12,14 @@ final class DistinctTexts implements Aggregator {
     private final Object2LongOpenHashMap<Entry> copiesOfEntry = new Object2LongOpenHashMap<>();
     private final Counts distinct = new Counts();
     private long textBytes;
+
+    @Override
+    public void copyFrom(Copyable source) {
+        DistinctTexts other = (DistinctTexts) source;
+        copiesOfEntry.putAll(other.copiesOfEntry);
+        distinct.copyFrom(other.distinct);
+        textBytes = other.textBytes;
+    }
 
     @Override
     public void grow(int groupLimit) {

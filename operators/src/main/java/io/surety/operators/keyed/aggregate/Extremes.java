@@ -9,7 +9,7 @@ import io.surety.query.plan.WindowAggregate.Kind;
  * one candidate for each period of about sqrt(window / slide) results, and the oldest period's worth of blocks is read
  * again, ahead of expiry, for one candidate a result.
  */
-public final class Extremes implements Accumulator {
+public final class Extremes implements Copyable {
     private static final int WORK_PER_READING = 4;
 
     private final CandidateQueues whole = new CandidateQueues();
@@ -34,6 +34,16 @@ public final class Extremes implements Accumulator {
         this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
         this.flip = kind == Kind.MAX ? -1 : 0;
         this.byTime = kind == Kind.ARG_MIN;
+    }
+
+    @Override
+    public void copyFrom(Copyable source) {
+        Extremes other = (Extremes) source;
+        whole.copyFrom(other.whole);
+        oldest.copyFrom(other.oldest);
+        heldPieces = other.heldPieces;
+        reread = other.reread;
+        wantedThrough = other.wantedThrough;
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /** How often each value occurs in each group, and the selected quantiles of that. */
-public final class OrderedCounts implements Accumulator {
+public final class OrderedCounts implements Copyable {
     private static final int WORK_PER_READING = 2;
     private static final int WORK_PER_CHANGE = 25;
     private static final int FETCHED_GROUPS = 32;
@@ -59,6 +59,20 @@ public final class OrderedCounts implements Accumulator {
         quantiles = Arrays.copyOf(quantiles, quantiles.length + 1);
         quantiles[quantiles.length - 1] = bands;
         return bands::answer;
+    }
+
+    @Override
+    public void copyFrom(Copyable source) {
+        OrderedCounts other = (OrderedCounts) source;
+        waiting = other.waiting.clone();
+        stale = other.stale.clone();
+        hasAnswers = other.hasAnswers.clone();
+        deferred.addEverything();
+        modified.addEverything();
+        values.copyFrom(other.values);
+        for (int i = 0; i < quantiles.length; i++) {
+            quantiles[i].copyFrom(other.quantiles[i]);
+        }
     }
 
     @Override

@@ -19,6 +19,13 @@ final class GroupNumbers {
         keys = new RowMap(keyCount);
     }
 
+    void copyFrom(GroupNumbers other) {
+        keys.copyFrom(other.keys);
+        holders.addAll(other.holders);
+        released.addAll(other.released);
+        isReleased.or(other.isReleased);
+    }
+
     /** A key's number, which is new if it had none. */
     int numberOf(Row key) {
         int number = keys.numberOfKey(key);

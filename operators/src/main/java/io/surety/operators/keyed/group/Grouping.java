@@ -38,6 +38,9 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     /** A new row of {@code width} columns that starts with those of a group that has readings. */
     Row newRow(int group, int width);
 
+    /** Takes the groups of another of the same plan, with their numbers. This one must be new. */
+    default void copyFrom(Grouping other) {}
+
     long heapBytes();
 
     /** Whether groups have the same numbers wherever the operators start, as a checkpoint needs. */

@@ -61,6 +61,14 @@ final class PartKeyGrouping implements Grouping {
     }
 
     @Override
+    public void copyFrom(Grouping source) {
+        PartKeyGrouping other = (PartKeyGrouping) source;
+        numbers.copyFrom(other.numbers);
+        groupOfId = other.groupOfId.clone();
+        readingsOfId = other.readingsOfId.clone();
+    }
+
+    @Override
     public long heapBytes() {
         return numbers.heapBytes() + HeapSize.of(groupOfId) + HeapSize.of(readingsOfId) + HeapSize.of(groups);
     }

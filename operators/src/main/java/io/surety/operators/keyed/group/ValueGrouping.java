@@ -55,6 +55,11 @@ final class ValueGrouping implements Grouping {
     }
 
     @Override
+    public void copyFrom(Grouping other) {
+        numbers.copyFrom(((ValueGrouping) other).numbers);
+    }
+
+    @Override
     public long heapBytes() {
         return numbers.heapBytes() + HeapSize.of(groups);
     }

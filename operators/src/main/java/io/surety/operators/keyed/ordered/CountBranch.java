@@ -83,6 +83,16 @@ final class CountBranch implements CountNode {
     }
 
     @Override
+    public CountBranch copy() {
+        CountBranch copy = new CountBranch(
+                Arrays.stream(children, 0, size).map(CountNode::copy).toArray(CountNode[]::new),
+                lowests.clone(),
+                totals.clone());
+        copy.children = Arrays.copyOf(copy.children, children.length);
+        return copy;
+    }
+
+    @Override
     public long heapBytes() {
         return childBytes + OVERHEAD_BYTES;
     }

@@ -68,6 +68,17 @@ final class CountLeaf implements CountNode {
     }
 
     @Override
+    public CountLeaf copy() {
+        CountLeaf copy = new CountLeaf();
+        copy.bytes = bytes.clone();
+        copy.first = first;
+        copy.packedValues = packedValues;
+        copy.packedLength = packedLength;
+        copy.length = length;
+        return copy;
+    }
+
+    @Override
     public long heapBytes() {
         return (long) OVERHEAD_BYTES + bytes.length;
     }

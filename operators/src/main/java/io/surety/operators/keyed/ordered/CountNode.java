@@ -13,6 +13,8 @@ sealed interface CountNode permits CountBranch, CountLeaf {
 
     boolean isOverfull();
 
+    CountNode copy();
+
     long heapBytes();
 
     /** Gives up the upper half of the values. */

@@ -36,6 +36,22 @@ final class CountTrees {
     private long treeBytes;
     private long logBytes;
 
+    void copyFrom(CountTrees other) {
+        for (int group = 0; group < roots.length; group++) {
+            if (other.roots[group] != null) {
+                ByteWriter log = other.logs[group];
+                roots[group] = other.roots[group].copy();
+                logs[group] = new ByteWriter(log.reserve(0).length);
+                System.arraycopy(log.reserve(0), 0, logs[group].reserve(0), 0, log.size());
+                logs[group].resize(log.size());
+            }
+        }
+        planted = other.planted.clone();
+        treeTotals = other.treeTotals.clone();
+        treeBytes = other.treeBytes;
+        logBytes = other.logBytes;
+    }
+
     void grow(int groupLimit) {
         roots = Arrays.copyOf(roots, groupLimit);
         logs = Arrays.copyOf(logs, groupLimit);

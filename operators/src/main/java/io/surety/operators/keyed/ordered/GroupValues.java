@@ -27,6 +27,12 @@ public final class GroupValues {
         return Long.BYTES + ValueQueues.bytesPerGroup(chunkSize) + CountTrees.BYTES_PER_GROUP;
     }
 
+    public void copyFrom(GroupValues other) {
+        queues.copyFrom(other.queues);
+        trees.copyFrom(other.trees);
+        totals = other.totals.clone();
+    }
+
     public void grow(int groupLimit) {
         queues.grow(groupLimit);
         trees.grow(groupLimit);

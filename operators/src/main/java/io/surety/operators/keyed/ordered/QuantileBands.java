@@ -46,6 +46,11 @@ public final class QuantileBands {
         return (HEAD + 2 * capacity) * Long.BYTES;
     }
 
+    public void copyFrom(QuantileBands other) {
+        System.arraycopy(other.heads, 0, heads, 0, heads.length);
+        System.arraycopy(other.cells, 0, cells, 0, cells.length);
+    }
+
     public void grow(int groupLimit) {
         int before = heads.length;
         cells = Arrays.copyOf(cells, Math.multiplyExact(groupLimit, 2 * capacity));

@@ -41,6 +41,16 @@ final class ValueQueues {
         return chunkSize * Long.BYTES + 4 * Integer.BYTES + HeapSize.REFERENCE + HeapSize.ARRAY_HEADER;
     }
 
+    void copyFrom(ValueQueues other) {
+        System.arraycopy(other.newest, 0, newest, 0, newest.length);
+        newestCounts = other.newestCounts.clone();
+        sizes = other.sizes.clone();
+        Arrays.setAll(chunks, group -> other.chunks[group].clone());
+        ends = other.ends.clone();
+        packedCounts = other.packedCounts.clone();
+        chunkBytes = other.chunkBytes;
+    }
+
     void grow(int groupLimit) {
         int before = chunks.length;
         newest = Arrays.copyOf(newest, Math.multiplyExact(groupLimit + NEIGHBOURS, chunkSize));

@@ -1,0 +1,92 @@
+package io.surety.ingest.hold;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMaps;
+
+/** How a fleet has lately changed in size. Partitions add theirs up before it is judged, since a key's replacement may be at another. */
+public final class Loss {
+    public static final Loss NONE = new Loss(Long2IntSortedMaps.EMPTY_MAP, Long2IntSortedMaps.EMPTY_MAP);
+
+    /** The fleet has so many keys fewer than it had after a slide. */
+    private record Fall(long keys, long after) {}
+
+    private final Long2IntSortedMap cameOn;
+    private final Long2IntSortedMap stopped;
+
+    /** Takes numbers of keys by slide. Those that stopped and have come back count against the first. */
+    Loss(Long2IntSortedMap cameOn, Long2IntSortedMap stopped) {
+        this.cameOn = cameOn;
+        this.stopped = stopped;
+    }
+
+    /** How far it is down against any earlier time, less one key for each second since in which some came on. */
+    public long keys() {
+        return fall(1).keys;
+    }
+
+    /** Less one more for each second in which some stopped. */
+    long pastChance() {
+        Fall fall = fall(1);
+        return Math.max(0, fall.keys - stopped.tailMap(fall.after + 1).size());
+    }
+
+    /** As many keys have come on as stopped in the slides up to this one. */
+    long madeUpThrough() {
+        return fall(0).after;
+    }
+
+    /** A copy for the slides [first, end). */
+    public Loss between(long first, long end) {
+        return new Loss(
+                new Long2IntAVLTreeMap(cameOn.subMap(first, end)), new Long2IntAVLTreeMap(stopped.subMap(first, end)));
+    }
+
+    Loss plus(Loss other) {
+        return new Loss(sum(cameOn, other.cameOn, 1), sum(stopped, other.stopped, 1));
+    }
+
+    void write(ByteWriter out) {
+        writeBySlide(out, cameOn);
+        writeBySlide(out, stopped);
+    }
+
+    static Loss read(ByteReader in) {
+        return new Loss(readBySlide(in), readBySlide(in));
+    }
+
+    static void writeBySlide(ByteWriter out, Long2IntSortedMap keys) {
+        out.putVarint(keys.size());
+        keys.forEach((slide, count) -> out.putSigned(slide).putSigned(count));
+    }
+
+    static Long2IntSortedMap readBySlide(ByteReader in) {
+        Long2IntSortedMap keys = new Long2IntAVLTreeMap();
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            keys.put(in.getSigned(), Math.toIntExact(in.getSigned()));
+        }
+        return keys;
+    }
+
+    private Fall fall(int chance) {
+        if (stopped.isEmpty()) {
+            return new Fall(0, Long.MIN_VALUE);
+        }
+        long keys = 0;
+        long after = Long.MIN_VALUE;
+        for (Long2IntMap.Entry net : sum(cameOn, stopped, -1).long2IntEntrySet()) {
+            keys = Math.max(0, keys - net.getIntValue() - (cameOn.get(net.getLongKey()) > 0 ? chance : 0));
+            after = keys == 0 ? net.getLongKey() : after;
+        }
+        return new Fall(keys, after);
+    }
+
+    private static Long2IntSortedMap sum(Long2IntSortedMap one, Long2IntMap other, int sign) {
+        Long2IntAVLTreeMap sum = new Long2IntAVLTreeMap(one);
+        other.forEach((slide, keys) -> sum.addTo(slide, sign * keys));
+        return sum;
+    }
+}
