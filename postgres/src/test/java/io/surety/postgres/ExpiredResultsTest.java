@@ -59,6 +59,7 @@ class ExpiredResultsTest extends Fixture {
             from kept k join loads l on k.home = l.home and date_trunc('second', k.window_end) = l.window_end where k.window_end > THEN | 50
             from loads a join loads b on a.home = b.home and a.window_end - b.window_end = AGO where a.window_end = THEN + AGO | 10
             from generate_series(THEN, THEN + AGO, interval '1 s') g(t) left join loads on window_end = t | 60
+            from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home) where window_end > t - AGO | 50
             from (values (THEN), (THEN + AGO)) v(t) join loads on window_end = t | 20
             """)
     void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
@@ -75,10 +76,10 @@ class ExpiredResultsTest extends Fixture {
 
     @Test
     @ExpectedToFail(value = "the picked row is taken for any that is retained", withExceptions = AssertionError.class)
-    void goingBackFromADistinctRowMustBeRetained() {
+    void goingBackFromANumberedRowMustBeRetained() {
         refused(reaching(95, """
-                from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home)
-                where window_end > t - AGO"""), "72000");
+                from loads join (select home, window_end as t, rank() over (order by window_end desc) as r from loads) n using (home)
+                where r = 1 and window_end > t - AGO"""), "72000");
     }
 
     @Test

@@ -15,6 +15,8 @@ class OpenDifferencesTest extends Fixture {
             to_json(to_timestamp(0)) | "1970-01-01T01:00:00+01:00"
             timestamp '2023-01-01 10:00:00.678'::timestamp(1) | 2023-01-01 10:00:00.7
             ceil(-0.5::float8) | -0
+            -2 >> -2 | -1
+            regexp_replace('a', 'a', '\\b') | \\b
             1::real / 3 | 0.3333333333333333
             make_timestamptz(-2, 1, 11, 3, 0, 0) | 0002-01-11 03:00:00+00:53:28 BC
             * from generate_series(date '2023-01-01', date '2023-01-01', interval '1 day') | 2023-01-01 00:00:00+01

@@ -62,3 +62,4 @@ select date_trunc('month', date '2027-01-15'), array_agg(array[1, 2])
 select row(1, 'a b') -- or an error
 select count(*) from loads where home = (round(5) / 2 * 2)::bigint
 select count(*) from loads where window_end > to_timestamp(1800000090 + round(2.5::float8))
+select interval '-1 day 2 hours' + timestamptz '2023-10-29 00:30:00Z'

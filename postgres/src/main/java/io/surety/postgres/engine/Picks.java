@@ -12,7 +12,7 @@ import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import tools.jackson.databind.JsonNode;
 
-/** The earliest times that a query's calls like max and its subqueries with a LIMIT gave as it ran. A plan does not say where they were written, so they go by type. */
+/** The earliest times that a query's calls like max and its subqueries with LIMIT or DISTINCT ON gave as it ran. A plan does not say where they were written, so they go by type. */
 final class Picks {
     /** The types that pg_seconds takes. */
     static final String TYPES = "TIMESTAMP WITH TIME ZONE|TIMESTAMP|DATE|DOUBLE|BIGINT";
@@ -55,7 +55,10 @@ final class Picks {
             }
         }
         for (JsonNode query : syntax.subqueries()) {
-            if (query.path("modifiers").valueStream().anyMatch(clause -> is(clause, "type", "LIMIT_MODIFIER"))) {
+            if (query.path("modifiers")
+                    .valueStream()
+                    .anyMatch(clause -> is(clause, "type", "LIMIT_MODIFIER")
+                            || !clause.path("distinct_on_targets").isEmpty())) {
                 syntax.selectFrom(query, "pg_noted('" + Kind.LIMIT + "', columns(*))");
             }
         }

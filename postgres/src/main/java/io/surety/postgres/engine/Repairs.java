@@ -116,6 +116,7 @@ final class Repairs {
                                 .matches("-?\\d+ *[a-zA-Z]+")
                         ? null
                         : "pg_later(a::timestamptz, " + (is(call, "name", "-") ? "-" : "") + "b::interval)";
+            case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
             case "date_trunc TEXT DATE" -> "it::timestamptz";
             case "sign NUMERIC" -> "it::decimal(1)";
             case "timezone TIMESTAMP" -> "a::timestamptz";

@@ -120,7 +120,9 @@ record Times(long offset, boolean computed) {
                 Box.both(
                         ofColumn(input, passed),
                         moved(new PlanFilters(input).rangesOf(passed, node.path("expressions"))));
-            case "ORDER_BY", "DISTINCT" -> ofColumn(input, passed);
+            case "ORDER_BY" -> ofColumn(input, passed);
+            case "DISTINCT" ->
+                is(node, "distinct_type", "DISTINCT_ON") ? ofFirstRows(step, passed) : ofColumn(input, passed);
             case "TOP_N", "LIMIT" -> ofFirstRows(step, index);
             case "EXPRESSION_GET" ->
                 node.path("expressions")
