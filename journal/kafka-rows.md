@@ -26,7 +26,7 @@ withheld keys, and across restarts. The old offset, the next `window_end`, was n
 | Resume one result early | It finds a removal across the restart, but not a key that was withheld earlier. |
 | **Resume at the last complete result, and write nothing up to the offset** | Chosen. Results are never revised, so that rebuilds the same memory. The offset gains one number. |
 
-Its price: a restart amid a hold that has outlasted `retain` cannot know the topic, and fails and says so.
+Its price: a restart amid a hold that has outlasted `retain` cannot know the topic, and fails and says so. [The offset now has keys](rows-keys-in-offsets.md) for that case.
 
 Without transactions, every record but a result's last has the offset from before that result. One hole was left: with no offset stored yet, a restart would
 begin at a newer "newest" result, and never remove the first run's rows. So such a worker must be given `surety.from`.

@@ -4,9 +4,9 @@ An independent test of the Kafka sink saw 2^64 - 1 saved as -1 under `JsonConver
 
 **Causes.** The converter casts. Looking for more of that showed that, with a schema, it also cuts 2.5 to 2, wraps at 8, 16 and 32 bits, and reads `"12"` and `true` as 0. And the sink took every `java.util.Date` for an instant.
 
-**Fix.** With no schema or transform, [the record's own bytes are read](sink-lost-lines.md). Otherwise `OwnJson` lists the values that do not survive their type. The record is refused if one has a column's name or, after transforms, a column's value. Refusing every misfit would have stopped feeds that carry an unused 20-digit SIM number.
+**Fix.** With no schema or transform, [the record's own bytes are read](sink-lost-lines.md). Otherwise `OwnJson` lists the values that do not survive their type. The record is refused if one can reach a column, by the names in the transforms' settings. Under another maker's transform any can. Refusing every misfit would have stopped feeds that carry an unused 20-digit SIM number.
 A `Date` is written as a date alone, which the stream reads in its zone.
 
-**Left.** A misfit that transforms both rename and change again is not recognised. Under a transform, `1.10` in a text column is still `1.1`.
+**A wrong turn.** Moved misfits were first known by their values. That missed one that was renamed and then cast, and an extracted key. It also refused a true 0 beside an ignored field that was read as 0.
 
-**Tests.** `ConversionTest.aWrappedNumberIsRefusedUnlessTheStreamIgnoresIt`, `aDayBeginsInTheStreamsZone` and the seeded comparison.
+**Tests.** `ConversionTest.aWrappedNumberIsRefusedUnlessTheStreamIgnoresIt`, `aWrappedNumberIsRefusedThoughItIsRenamedAndChanged`, `aWrappedKeyThatIsExtractedDeletesNothing`, `aDayBeginsInTheStreamsZone` and the seeded comparison.

@@ -7,6 +7,11 @@ An independent test of the connectors started a source before its task had a res
 **Fix.** If the task has no result yet, the source gives Connect one record with an offset that means "the first", and aborts its transaction. Connect stores the offsets of aborted records, and no `read_committed` consumer sees them.
 A committed marker would have broken consumers that expect results. Always starting at the first would have changed the default, and failed on any task older than `retain`.
 
-**Left.** A worker without transactions needs `surety.from`. So does one that dies in the moment before this first commit. An uncommitted reader may see one record with no value.
+That record first had no value. A second independent test showed that Connect's usual filter of tombstones dropped it, with its offset.
 
-**Test.** `SourceTaskTest.aStartBeforeTheFirstResultIsStoredThoughNoRecordIsCommitted`.
+**Without transactions** the hole was a minute wide, since such a worker stores offsets only so often. Within the API, a restart with no offset cannot be told from a first start. Demanding `surety.from` would have refused a documented set-up. So `OffsetStore` writes the start into the worker's store by reflection, and waits for that before the first record.
+The second test found the hole also under `transaction.boundary=poll`, where a task can abort nothing. There the write gets a transaction of its own.
+
+**Left.** A source that dies before it has stored its start has written nothing, and starts anew. So does one whose transforms drop the aborted record. An uncommitted reader may see one record of `{}`.
+
+**Tests.** `SourceIT`, on real workers, and `SourceTaskTest.aStartBeforeTheFirstResultIsStoredThoughNoRecordIsCommitted`.

@@ -50,4 +50,6 @@ At a rebalance Connect commits every partition if the task offers any, and the c
 Always committing by ourselves would end Connect's offset metrics. So the task lists the topics at each of Connect's commits, and if one is gone, or the list does not come, commits the rest itself and offers nothing.
 Its own commits, which prove ownership, had the same mistake: they now list the topics after a failure, so a deletion costs one second. A topic that is deleted in the milliseconds between the list and Connect's commit can still stall it.
 
+Both remainders were [mended later](connects-own-letters.md).
+
 **Tests.** `SinkIT` has one or more for each, with a real broker and worker. `BacklogTest.aDeletedTopicIsLeftOutOfCommits` covers the task's own commits.

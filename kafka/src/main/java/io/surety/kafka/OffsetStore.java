@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 
@@ -15,7 +17,7 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 final class OffsetStore {
     private OffsetStore() {}
 
-    /** Does nothing on a worker with transactions, where an offset is stored with its records. */
+    /** Only before the task has given Connect a record, since it may borrow the producer for a transaction. */
     static void store(OffsetStorageReader reader, Map<String, ?> partition, Map<String, ?> offset)
             throws InterruptedException {
         Future<?> stored = Internals.orWarn(
@@ -34,9 +36,24 @@ final class OffsetStore {
             throws ReflectiveOperationException {
         Object store = fieldOf(reader, "backingStore");
         Optional<?> own = (Optional<?>) fieldOf(store, "connectorStore");
-        if (own.isPresent() && (Boolean) fieldOf(own.get(), "exactlyOnce")) {
-            return CompletableFuture.completedFuture(null);
+        if (own.isEmpty() || !(Boolean) fieldOf(own.get(), "exactlyOnce")) {
+            return flush(reader, store, partition, offset);
         }
+        Producer<?, ?> producer =
+                (Producer<?, ?>) ((Optional<?>) fieldOf(fieldOf(own.get(), "offsetLog"), "producer")).orElseThrow();
+        try {
+            producer.beginTransaction();
+            Future<?> stored = flush(reader, store, partition, offset);
+            producer.commitTransaction();
+            return stored;
+        } catch (KafkaException | ReflectiveOperationException e) {
+            // The producer may be left amid the transaction, so the task cannot do without.
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static Future<?> flush(Object reader, Object store, Map<String, ?> partition, Map<String, ?> offset)
+            throws ReflectiveOperationException {
         ClassLoader connect = reader.getClass().getClassLoader();
         Class<?> type = connect.loadClass("org.apache.kafka.connect.storage.OffsetStorageWriter");
         Method flush = type.getMethod("doFlush", connect.loadClass("org.apache.kafka.connect.util.Callback"));

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -39,6 +40,7 @@ class ByRowTest {
     /** Home 9 is only in the last. */
     private static final Result LAST = complete(Map.of(1, 12, 9, 90));
 
+    private final AtomicInteger requests = new AtomicInteger();
     private HttpServer node;
     private volatile String keyColumn = "1";
     private String topicName = "out";
@@ -184,6 +186,14 @@ class ByRowTest {
         assertThat(run(new HashMap<>(last.sourceOffset()))).hasSizeGreaterThan(loads.size());
     }
 
+    @Test
+    @ExpectedToFail(value = "each failed result ends a subscription over HTTP", withExceptions = AssertionError.class)
+    void aLongRunOfFailedResultsIsPassedInAStep() throws InterruptedException {
+        results = between(complete(Map.of(1, 12)), FAILURE);
+        run(null);
+        assertThat(requests).hasValueLessThan(20);
+    }
+
     private static List<Result> between(Result first, Result repeated) {
         return Stream.of(List.of(first), Collections.nCopies(60, repeated), List.of(LAST))
                 .flatMap(List::stream)
@@ -286,6 +296,7 @@ class ByRowTest {
     }
 
     private void serve(HttpExchange exchange) throws IOException {
+        requests.incrementAndGet();
         String query = exchange.getRequestURI().getQuery();
         int from = query == null ? oldest : startOf(query);
         String body = query == null

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The source on a worker without transactions. kafka/kill-tests runs it. */
+/** The source where it cannot end transactions itself. kafka/kill-tests runs it. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SourceIT {
     private static final long SECOND = 1_800_000_000;
@@ -30,38 +30,64 @@ class SourceIT {
                         .all()
                         .get();
             }
-            Map<String, String> settings = Map.of(
-                    "connector.class",
-                    SuretySourceConnector.class.getName(),
-                    "surety.urls",
-                    String.join(",", Deployment.URLS),
-                    "surety.ca.file",
-                    deployment.secret("ca.pem").toString(),
-                    "surety.token.file",
-                    deployment.secret("read.token").toString(),
-                    "surety.task",
-                    "readings_total",
-                    "topic",
-                    "out",
-                    "value.converter",
-                    "org.apache.kafka.connect.storage.StringConverter",
-                    "exactly.once.support",
-                    "requested");
             cluster.apply(SinkIT.MANIFEST.replace("NAME", "readings"), false);
             cluster.advanceClock("readings", SECOND * 1000);
             decideThrough(cluster, SECOND + 5);
-            deployment.createConnector("out", settings);
+            deployment.createConnector("out", settings(deployment));
             assertThat(windowEndsThrough(deployment, SECOND + 5)).containsExactly(SECOND + 5);
 
             deployment.kill("worker");
             decideThrough(cluster, SECOND + 10);
             deployment.restart("worker");
-            deployment.createConnector("out", settings);
+            deployment.createConnector("out", settings(deployment));
             assertThat(windowEndsThrough(deployment, SECOND + 10))
                     .isEqualTo(LongStream.rangeClosed(SECOND + 5, SECOND + 10)
                             .boxed()
                             .toList());
         }
+    }
+
+    @Test
+    void aStartBeforeTheFirstResultIsStoredThoughTheWorkerEndsTransactions(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        try (Deployment deployment = new Deployment(dir)) {
+            ClusterApi cluster = deployment.start();
+            cluster.apply(SinkIT.MANIFEST.replace("NAME", "readings"), false);
+            deployment.createConnector("out", settings(deployment));
+            awaitOffset(deployment, Long.MIN_VALUE);
+            cluster.advanceClock("readings", SECOND * 1000);
+            decideThrough(cluster, SECOND + 5);
+            awaitOffset(deployment, SECOND + 6);
+        }
+    }
+
+    private static void awaitOffset(Deployment deployment, long from) throws Exception {
+        deployment.await(
+                "the offset " + from,
+                () -> deployment
+                        .rest("GET", "/connectors/out/offsets", null)
+                        .body()
+                        .contains("\"from\":" + from));
+    }
+
+    private static Map<String, String> settings(Deployment deployment) {
+        return Map.of(
+                "connector.class",
+                SuretySourceConnector.class.getName(),
+                "surety.urls",
+                String.join(",", Deployment.URLS),
+                "surety.ca.file",
+                deployment.secret("ca.pem").toString(),
+                "surety.token.file",
+                deployment.secret("read.token").toString(),
+                "surety.task",
+                "readings_total",
+                "topic",
+                "out",
+                "value.converter",
+                "org.apache.kafka.connect.storage.StringConverter",
+                "exactly.once.support",
+                "requested");
     }
 
     private static void decideThrough(ClusterApi cluster, long windowEnd) throws InterruptedException {

@@ -1,0 +1,20 @@
+# A source by row failed at a restart, though it had missed nothing (B85, J55)
+
+An independent test of the connectors stopped a source for 12 s over the end of a window that was longer than `retain`. It failed for good. So it did at any restart while its query had failed, or rows had been withheld, for `retain`.
+
+**Cause.** It learnt the topic's keys by reading the last complete result again, and that had expired. During a failure it also wrote nothing, so its offset stood still.
+
+| option | verdict |
+| --- | --- |
+| Have nodes keep one more result | Mends long windows only. |
+| Read the topic back | [Rejected before](kafka-rows.md). |
+| All keys in every offset | Every key of a large result again each second, for nothing. |
+| **Keys in the offset only while no result can stand for them** | Chosen. |
+
+In a hold, the base moves every 10 s and the offset names the withheld keys. In a failure, or with a slide over 10 s, it names all. During a failure the source repeats its last record every 10 s; the offset has that too, for a second restart. A restart still tries the base first, so that its digest is checked and no row is repeated. `GET /v1/tasks/NAME` gained `slide_seconds` for this.
+
+**Cost.** Larger offsets in those cases. After a restart with no base, every row is written once more.
+
+**Left.** An offset is a Kafka record, so keys are left out beyond 500 kB, deflated: 130,000 random numbers are too many. Such a restart fails aloud, as before. Spreading them over several source partitions would lift that, and was not tried.
+
+**Tests.** `ByRowTest.aRestartOverTheEndOfALongWindowNeedsNoExpiredResult`, `restartsGoOnAmidAFailureOrAHoldThatOutlastsRetention` and the seeded restarts. `soDoesOneWithVeryManyKeys` is expected to fail.
