@@ -6,6 +6,6 @@
 
 **Fix.** The id is 64 bits of the SHA-256 of both. A call that is repeated across the upgrade counts as a new one.
 
-**Still open.** A repeated delete of a task lacks `gives_up`, which is made from the present manifest. It belongs in the receipt.
+**A repeat got another reply.** An independent test of everyday use saw a repeated delete lose its `gives_up`. The HTTP layer made that from the present manifest, which no longer had the task. The controller now makes it as it deletes, and keeps it in the receipt. Older receipts have none.
 
-**Test.** `ClusterApiTest.aTicketTellsApartCallsThatHashAlike`.
+**Test.** `ClusterApiTest.aTicketTellsApartCallsThatHashAlike`, and `ChangingStreamsTest.aRepeatedDeleteGetsTheSameReply`, which was marked as failing.

@@ -5,13 +5,23 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to a manifest. */
+/**
+ * The reply to a manifest, or what a deletion did.
+ *
+ * @param givesUp the history that went with a deleted task
+ */
 public record Applied(
         List<Change> streams,
         List<Change> tasks,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Change> webhooks) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Change> webhooks,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> givesUp) {
     public Applied {
         webhooks = Objects.requireNonNullElse(webhooks, List.of());
+        givesUp = Objects.requireNonNullElse(givesUp, List.of());
+    }
+
+    public Applied(List<Change> streams, List<Change> tasks, List<Change> webhooks) {
+        this(streams, tasks, webhooks, List.of());
     }
 
     public Applied(List<Change> streams, List<Change> tasks) {

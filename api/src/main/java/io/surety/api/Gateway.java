@@ -59,9 +59,10 @@ public interface Gateway {
         return Ticket.renewing(this::ticket, ticket -> apply(manifest, dryRun, ticket));
     }
 
-    CompletableFuture<Void> deleteTask(String name, Ticket ticket);
+    /** Returns the history that went with it. */
+    CompletableFuture<List<String>> deleteTask(String name, Ticket ticket);
 
-    default CompletableFuture<Void> deleteTask(String name) {
+    default CompletableFuture<List<String>> deleteTask(String name) {
         return ticket().thenCompose(ticket -> deleteTask(name, ticket));
     }
 

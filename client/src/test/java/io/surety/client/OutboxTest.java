@@ -24,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -184,6 +185,18 @@ class OutboxTest {
     @Test
     @Timeout(60)
     void smallSendsOvertakeALargeOneByNoMoreThanItsOwnSize() throws InterruptedException {
+        assertThat(smallSendsThatPassAWaitingOne()).isEqualTo(44);
+    }
+
+    @Test
+    @Timeout(60)
+    @ExpectedToFail(value = "a partition that is down looks like a slow one", withExceptions = AssertionError.class)
+    void aLargeSendBehindAPartitionThatIsDownStopsNoOtherThread() throws InterruptedException {
+        assertThat(smallSendsThatPassAWaitingOne()).isEqualTo(100);
+    }
+
+    /** Of a hundred, while an unanswered batch holds over half of the room. */
+    private int smallSendsThatPassAWaitingOne() throws InterruptedException {
         outbox = open(
                 ClientOptions.DEFAULTS.withMaxPendingBytes(MergedBatch.leastBytes(SCHEMA, 100_000)), Runnable::run);
         send(60_000);
@@ -199,11 +212,12 @@ class OutboxTest {
             }
         });
 
-        assertThat(overtaken).hasValue(44);
+        int passed = overtaken.get();
         outbox.complete(first, Verdicts.allSaved(60_000), List.of());
         large.join();
         small.join();
         assertThat(overtaken).hasValue(100);
+        return passed;
     }
 
     /** They take longer together than one may that is not to count as stuck. */

@@ -132,8 +132,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
-        return done(serve(requests -> requests.deleteTask(name, ticket)));
+    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+        return serve(requests -> requests.deleteTask(name, ticket));
     }
 
     @Override

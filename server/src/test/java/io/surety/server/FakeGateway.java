@@ -387,8 +387,8 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
-        return note("delete task " + name, ticket);
+    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+        return note("delete task " + name, ticket).thenApply(_ -> List.of());
     }
 
     @Override

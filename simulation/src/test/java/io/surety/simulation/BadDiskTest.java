@@ -98,6 +98,19 @@ class BadDiskTest {
     }
 
     @Test
+    void theStatusShowsAHungDiskWithinTwentySeconds() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("t priority: 0");
+        live.cluster.machine(1).disk().hangForces(HANG_MS);
+
+        live.runUntil(
+                "its status names the disk",
+                20,
+                () -> live.cluster.status(1).reasons().stream().anyMatch(reason -> reason.contains("its disk")));
+        assertThat(live.checkedLabels("t")).containsOnly("exact");
+    }
+
+    @Test
     void theReplicasOfANodeWhoseDiskHangsAreRebuiltElsewhere() {
         LiveCluster live = new LiveCluster(1, 4);
         live.start("t priority: 0");

@@ -25,7 +25,6 @@ import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -75,7 +74,6 @@ class ChangingStreamsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "gives_up is made from the present manifest", withExceptions = AssertionError.class)
     void aRepeatedDeleteGetsTheSameReply(@TempDir Path dir) throws Exception {
         try (Site site = RealCluster.start(dir);
                 HttpClient http = HttpClient.newHttpClient()) {

@@ -130,8 +130,11 @@ public final class ClientRequests {
         return Async.then(loop, control.ask(ControlCalls.SURVIVE, order, ControlView.PATIENCE_MS), announcer::announce);
     }
 
-    public CompletableFuture<ControlState> deleteTask(String name, Ticket ticket) {
-        return delete(ControlCalls.DELETE_TASK, name, ticket);
+    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+        return Async.map(
+                loop,
+                delete(ControlCalls.DELETE_TASK, name, ticket),
+                state -> state.map().history().changesOf(ticket).givesUp());
     }
 
     public CompletableFuture<ControlState> deleteStream(String name, Ticket ticket) {

@@ -1,6 +1,7 @@
 package io.surety.control.catalog;
 
 import io.surety.api.Applied;
+import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
@@ -50,6 +51,11 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
             requireAllAfter(madeAfter);
         }
         return found;
+    }
+
+    /** What a request did that has been carried out. */
+    public Applied changesOf(Ticket ticket) {
+        return receiptOf(ticket.id(), ticket.madeAfter()).orElseThrow().changes();
     }
 
     /** Every change that users have made to streams and tasks since a version. */

@@ -52,8 +52,9 @@ public final class UserEdits {
                     request.overtakenBy(draft).tasks());
             InnerEdits.requireUnread(draft, Source.task(name));
             WebhookEdits.requireNone(draft, task);
+            List<String> givesUp = LostHistory.of(name, draft.map().manifest());
             CatalogEdits.deleteTask(draft, task, "requested");
-            return new Applied(List.of(), deleted(name));
+            return new Applied(List.of(), deleted(name), List.of(), givesUp);
         });
     }
 

@@ -6,7 +6,6 @@ import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
-import io.surety.server.explain.LostHistory;
 import io.surety.server.request.Failures;
 import java.util.List;
 import java.util.Map;
@@ -103,12 +102,11 @@ record ControlCalls(Gateway gateway) {
         return new Tickets(gateway)
                 .use(
                         request,
-                        ticket -> gateway.manifest().thenCompose(before -> {
+                        ticket -> gateway.deleteTask(request.name(), ticket).thenApply(givesUp -> {
                             ObjectNode reply = Json.MAPPER.createObjectNode().put("deleted", request.name());
-                            LostHistory.of(request.name(), before)
-                                    .forEach(loss ->
-                                            reply.withArrayProperty("gives_up").add(loss));
-                            return answer(gateway.deleteTask(request.name(), ticket), reply);
+                            givesUp.forEach(
+                                    loss -> reply.withArrayProperty("gives_up").add(loss));
+                            return Reply.ok(reply);
                         }));
     }
 

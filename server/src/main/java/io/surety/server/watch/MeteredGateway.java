@@ -146,7 +146,7 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
+    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
         return node.deleteTask(name, ticket);
     }
 

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
 class MisreadTextTest {
@@ -409,6 +410,15 @@ class MisreadTextTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a meter in good order writes the same bytes", withExceptions = AssertionError.class)
+    void anHourlyKeysSwappedRowsAreNotPlacedAnHourOff() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        // The row of 02:01 belongs to the second hour.
+        assertThat(timesInUtc(readAutumn("00:00=1 01:00=2 02:01=4 02:00=3 03:00=5")))
+                .doesNotContain("00:01");
+    }
+
+    @Test
     void noRowOfAnHourThatIsInDoubtIsTaken() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         assertThat(timesInUtc(readAutumn("02:40=5 02:50=5 03:00=5"))).doesNotContain("00:40");
@@ -554,6 +564,17 @@ class MisreadTextTest {
                         .invalid())
                 .singleElement()
                 .matches(run -> run.first() == 4 && run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a pipe's row is sent before the later ones are seen",
+            withExceptions = AssertionError.class)
+    void aPipeIsReadAsTheSameFileIs() throws IOException {
+        String text = "ts;device;load\n1;a;0.5\n1;a;1.500\n1;a;0,5\n";
+        int ofFile = read(CSV, text).readings().size();
+        live = true;
+        assertThat(read(CSV, text).readings().size()).isEqualTo(ofFile);
     }
 
     @Test

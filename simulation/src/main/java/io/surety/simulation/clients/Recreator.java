@@ -99,7 +99,7 @@ final class Recreator {
     }
 
     private void deleteTask(StreamRoute route, List<Consumer<Deletion>> readers) {
-        delete("task", gateway -> gateway.deleteTask("spare_count"), route, deletion -> {
+        delete("task", gateway -> gateway.deleteTask("spare_count").thenAccept(_ -> {}), route, deletion -> {
             readers.forEach(reader -> reader.accept(deletion));
             deleteStream(route);
         });

@@ -1,6 +1,7 @@
 package io.surety.sql.manifest;
 
 import io.surety.query.manifest.Contract;
+import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.GlobalAggregate;

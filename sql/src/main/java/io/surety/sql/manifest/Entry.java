@@ -2,6 +2,7 @@ package io.surety.sql.manifest;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

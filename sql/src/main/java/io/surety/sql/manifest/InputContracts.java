@@ -3,6 +3,7 @@ package io.surety.sql.manifest;
 import io.surety.query.graph.Edge;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.Contract;
+import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;

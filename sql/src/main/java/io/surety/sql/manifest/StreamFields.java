@@ -4,6 +4,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.StreamDefinition;
 import java.time.DateTimeException;
 import java.time.Duration;

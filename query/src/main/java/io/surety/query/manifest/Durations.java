@@ -1,4 +1,4 @@
-package io.surety.sql.manifest;
+package io.surety.query.manifest;
 
 import java.math.BigDecimal;
 import java.util.List;
@@ -15,7 +15,7 @@ public final class Durations {
     private Durations() {}
 
     /** Empty unless the text is a whole number of milliseconds. */
-    static OptionalLong parseMs(String text) {
+    public static OptionalLong parseMs(String text) {
         Matcher parts = FORM.matcher(text);
         if (!parts.matches()) {
             return OptionalLong.empty();

@@ -1,14 +1,13 @@
-package io.surety.server.explain;
+package io.surety.control.catalog;
 
-import io.surety.control.catalog.GlobalWindow;
 import io.surety.query.graph.Source;
 import io.surety.query.graph.Vertex;
+import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
 import io.surety.query.plan.KeyedPlan;
-import io.surety.sql.manifest.Durations;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
