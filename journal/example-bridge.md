@@ -13,3 +13,20 @@ Dropping a retained message that equals the last was rejected: a steady plug sen
 **Cost.** An example's results can wait two minutes if half its fleet leaves. Other bridges still replay.
 
 **Tests.** The project has none that runs a broker. With Mosquitto 2.0.20 the first scripts now count 10 of 10, and 290 of 290 with a move after 12 s.
+
+## `outage` was not enough
+
+Those plugs reported every second. Shelly and Zigbee plugs report changes, so they have no rhythm, and nothing shows that a second lacks them. A bridge took about 12 s to move, so the examples' `lateness` is now 20 s, and they ask for a keep-alive of 5 s.
+
+Sixty devices of all three kinds sent about every 10 s, at QoS 1 and 2, to three nodes. These are single runs.
+
+| | `lateness` | late readings |
+| --- | --- | --- |
+| bridge, its node killed | 10 s | 0 of 373 |
+| bridge, its node silent | 10 s | 3 of 373 |
+| bridge, its node silent | 20 s | 0 of 397 |
+| direct, a node killed | 20 s | 0 of 400 |
+| direct, a node silent, left after 11 s | 20 s | 0 of 398 |
+| direct, a node silent, left after 40 s | 10 s | 29 of 555 |
+
+**Cost.** The examples' results come 10 s later. A device whose keep-alive cannot be shortened needs a longer `lateness`, or the bridge.

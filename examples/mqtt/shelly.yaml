@@ -8,8 +8,9 @@ streams:
       power: DECIMAL(9,3)
     time: ts
     key: [device, channel]
-    lateness: 10s
-    # Waits for the backlog of a bridge that has to turn to another node.
+    # A sender with a keep-alive of 5 s leaves a silent node within this. For a longer one, allow twice that and 10 s.
+    lateness: 20s
+    # Waits for the backlog of a longer failure.
     outage: {below: 0.5, lateness: 2m}
     mqtt:
       # The second generation and later send what has changed, which is not always the power:
@@ -51,4 +52,4 @@ tasks:
       SELECT device, channel, AVG(power) AS watts, COUNT(*) AS readings
       FROM HOP(TABLE shelly, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)
       GROUP BY window_end, device, channel
-    contract: {quality: exact, ceiling: 11s}
+    contract: {quality: exact, ceiling: 21s}

@@ -51,7 +51,7 @@ class DevicesTest {
             // Only so that results come sooner.
             site.api()
                     .apply(
-                            Files.readString(EXAMPLES.resolve(name + ".yaml")).replace("lateness: 10s", "lateness: 4s"),
+                            Files.readString(EXAMPLES.resolve(name + ".yaml")).replace("lateness: 20s", "lateness: 4s"),
                             false);
         }
     }
@@ -161,7 +161,7 @@ class DevicesTest {
     void aMessageGoesToEveryStreamThatTakesIt() throws Exception {
         String tasmota = Files.readString(EXAMPLES.resolve("tasmota.yaml"))
                 .replace("tele/", "both/")
-                .replace("lateness: 10s", "lateness: 2s\n    partitions: 1");
+                .replace("lateness: 20s", "lateness: 2s\n    partitions: 1");
         site.api().apply(tasmota.replace("tasmota", "volts").replace("ENERGY/Power", "ENERGY/Voltage"), false);
         site.api().apply(tasmota.replace("tasmota", "watts"), false);
         Instant now = Instant.now();
@@ -272,7 +272,7 @@ class DevicesTest {
             String more = Files.readString(EXAMPLES.resolve("tasmota.yaml"))
                     .replace("tasmota", "more")
                     .replace("tele/", "more/")
-                    .replace("lateness: 10s", "lateness: 1s\n    partitions: 24");
+                    .replace("lateness: 20s", "lateness: 1s\n    partitions: 24");
             site.api().at(List.of(cluster.urls().getFirst())).apply(more, false);
             site.api().at(List.of(cluster.urls().getFirst())).get("/v1/tasks/more_power/results?limit=4");
             assertThat(cluster.deadNodes()).isEmpty();
