@@ -94,6 +94,25 @@ class HoldRuleTest {
         assertThat(play(new FleetTrace(Kind.CHURN, 8, 400, 2)).ticksHeld).isZero();
     }
 
+    @Test
+    void homesThatChurnLoseNoBacklogWhenSecondsCloseEarly() {
+        assertLosesNothingEarly(Kind.CHURN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its home reports, and nothing shows that it is back",
+            withExceptions = AssertionError.class)
+    void norDoesOnePlugThatResumesWhileItAloneIsCutOff() {
+        assertLosesNothingEarly(Kind.HOME_CHURN);
+    }
+
+    private static void assertLosesNothingEarly(Kind kind) {
+        FleetTrace trace = new FleetTrace(kind, 500, 260, 1).withOutage(0.3, 150, 210, Order.OLDEST_FIRST);
+        FleetRun run = new FleetRun(trace, 1, new Outage(0.95, 300_000, Outage.Keys.SILENT));
+        assertThat(run.play(_ -> {}, (_, _) -> {}).lostReadings).isZero();
+    }
+
     private static FleetRun play(FleetTrace trace) {
         return new FleetRun(trace, 1, OUTAGE).play(_ -> {}, (_, _) -> {});
     }

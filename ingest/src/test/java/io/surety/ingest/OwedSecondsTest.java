@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds in streams of several partitions. Each home has one plug, but for a busy one. The lateness is 5 s. */
 class OwedSecondsTest {
@@ -132,6 +133,17 @@ class OwedSecondsTest {
             run(1, _ -> false);
             assertClosesOnTime();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restore gives up the seconds of its gap", withExceptions = AssertionError.class)
+    void itsBacklogForThoseSecondsIsSaved() {
+        start(3, 300, 0, HOLD_MS);
+        long first = slide();
+        run(8, _ -> false);
+        stream.givenUpThrough = slide();
+        run(3, _ -> false);
+        assertSaves(first, _ -> true);
     }
 
     /** The fleet skips, so that some of its keys are next heard of in a second that refuses them. */

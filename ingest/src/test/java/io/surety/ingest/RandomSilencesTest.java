@@ -136,6 +136,19 @@ class RandomSilencesTest {
         assertSavesFrom(firstMs + 25_000, homes);
     }
 
+    @Test
+    @ExpectedToFail(value = "it looks like a few homes that have left", withExceptions = AssertionError.class)
+    void aSmallSenderThatIsFurtherBehindThanTheRestOfAHold() {
+        MeteredHomes homes = fleet(5, 900_000);
+        long firstMs = homes.nowMs();
+        homes.silence(0, 30, firstMs, firstMs + 10_000, 0);
+        homes.silence(30, 33, firstMs, firstMs + 29_000, 0);
+
+        homes.run(50);
+
+        assertSavesFrom(firstMs + 1_000, homes);
+    }
+
     /** Half of 400 homes report at a time. */
     private static void assertIsNotHeldWhileReplaced(long overlapMs) {
         MeteredHomes homes = new MeteredHomes(1, 24, 1_000, new Outage(0.95, 900_000), 400);

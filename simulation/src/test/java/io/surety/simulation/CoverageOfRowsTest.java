@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -37,6 +36,21 @@ class CoverageOfRowsTest {
         List<JsonNode> partial = partialResults("added", ROWS);
         assertThat(partial.isEmpty()).isEqualTo(least > 0.4);
         assertThat(partial).allMatch(result -> coverageOf(result) > 0.399);
+    }
+
+    @Test
+    void andTakesEachToHaveARowHoweverFewTheOthersHave() {
+        fleet.start();
+        fleet.silent = home -> home < 10;
+        fleet.run(10);
+        fleet.apply(3, """
+                  few:
+                    sql: SELECT home, SUM(load) AS total FROM $rows WHERE home < 20 GROUP BY window_end, home
+                    contract: {ceiling: 4s, fallback: {min_coverage: 0.49}}
+                """);
+        endTheSilenceAfter(10);
+
+        assertThat(partialResults("few", 20)).isNotEmpty();
     }
 
     @Test
@@ -80,20 +94,18 @@ class CoverageOfRowsTest {
                 .allMatch(result -> Math.abs(coverageOf(result) - 108.0 / 130) < 1e-9);
     }
 
-    /** They leave in groups too small to be held for, and their rows are still in the window or gone from it. */
-    @ParameterizedTest
-    @CsvSource({"5, 3", "200, 1"})
-    void homesThatOthersHaveReplacedCostNothing(int rowSeconds, int partitions) {
-        fleet.firstPartitions = partitions;
-        fleet.rowSeconds = rowSeconds;
+    /** They leave in groups too small to be held for. */
+    @Test
+    void homesWhoseRowsLeftBeforeAHoldCostNothing() {
+        fleet.rowSeconds = 5;
         fleet.start();
         for (int first = 100; first < 112; first += 4) {
-            runWith(first, first + 4, first == 108 ? 35 : 20);
+            runWith(first, first + 4, 20);
         }
         fleet.silent = home -> home < 12;
         endTheSilenceAfter(15, 108, 112);
 
-        int rows = ROWS + (rowSeconds == 5 ? 4 : 12);
+        int rows = ROWS + 4;
         assertThat(partialResults("plugs", rows))
                 .isNotEmpty()
                 .allMatch(result -> coverageOf(result) == (rows - 24.0) / rows);

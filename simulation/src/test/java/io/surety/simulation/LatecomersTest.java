@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last devices to come back from a lost node are too few to make their second short. The lateness is 3 s. */
 class LatecomersTest {
@@ -117,6 +118,17 @@ class LatecomersTest {
         comeBack(slide, 1_400, 10_000);
 
         assertThat(delaysMsAfter(2_500, 31)).allMatch(delayMs -> delayMs < 300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unread rows may be of any second", withExceptions = AssertionError.class)
+    void norDoesASenderThatIsTurnedAwayWithNothingOld() {
+        List<Long> delaysMs = live.delaysMs("a", () -> {
+            live.simulation.await(live.cluster.gateway(1).senderTurnedAway("readings"));
+            live.run(8);
+        });
+
+        assertThat(delaysMs.subList(1, delaysMs.size())).allMatch(delayMs -> delayMs < 300);
     }
 
     private void settle() {

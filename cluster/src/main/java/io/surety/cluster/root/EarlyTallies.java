@@ -121,13 +121,10 @@ record EarlyTallies(
                 tally.coverage().share()));
     }
 
-    /** That some keys would have, at the others' number of rows for each key. A part of a row counts as one. */
+    /** That some keys may have: a row each, or as many as the others if that is more. A part of a row counts as one. */
     private static double shareOfRows(long keys, long allKeys, long rowsOfOthers) {
-        if (rowsOfOthers == 0 || keys == allKeys) {
-            return (double) keys / Math.max(1, allKeys);
-        }
-        long rows = Math.ceilDiv(Math.multiplyExact(keys, rowsOfOthers), allKeys - keys);
-        return (double) rows / (rows + rowsOfOthers);
+        long rows = Math.max(keys, Math.ceilDiv(Math.multiplyExact(keys, rowsOfOthers), Math.max(1, allKeys - keys)));
+        return (double) rows / Math.max(1, rows + rowsOfOthers);
     }
 
     /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */

@@ -1,8 +1,6 @@
 package io.surety.ingest.hold;
 
 import io.surety.storage.block.BlockStore;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -39,9 +37,9 @@ public final class Debts {
     private final BitSet lapsed = new BitSet();
     /** The same of those that do skip. */
     private final BitSet skipped = new BitSet();
-    /** Those that have been silent since a second that has closed, and are neither written off nor replaced. */
+    /** Those that have been silent since a second that has closed. */
     private final BitSet stopped = new BitSet();
-    /** Those of them whose rhythms are proven. They owe it if the fleet is down by more than chance explains. */
+    /** Those of them whose rhythms are proven, and that are not written off. They owe it if the fleet is down by more than chance explains. */
     private final BitSet inArrears = new BitSet();
 
     private final List<Gap> pastFence = new ArrayList<>();
@@ -61,8 +59,6 @@ public final class Debts {
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
         Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
-        Long2IntOpenHashMap stoppedBySlide = new Long2IntOpenHashMap();
-        Int2LongMap stoppedIn = new Int2LongOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
             Rhythm rhythm = rhythms.of(id);
             if (!isDue(rhythms.lastSlide(id), rhythm)) {
@@ -77,8 +73,7 @@ public final class Debts {
             } else if (from + rhythm.tolerated() <= second.fence
                     && !mayHaveBeenRefused(from, second.slide)
                     && sightings.next(id, second.slide, dueAgain) > dueAgain) {
-                stoppedIn.put(id, missed);
-                stoppedBySlide.addTo(missed, 1);
+                stopped.set(id);
                 if (rhythm.isProven() && missed > rhythms.writtenOffThrough()) {
                     inArrears.set(id);
                     arrearsBySlide.addTo(missed, 1);
@@ -86,9 +81,6 @@ public final class Debts {
             }
         }
         loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
-        long replacedThrough = rhythms.turnover().replacedThrough(stoppedBySlide, second.since);
-        stoppedIn.forEach((id, missed) -> stopped.set(id, missed > replacedThrough));
-        inArrears.and(stopped);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();

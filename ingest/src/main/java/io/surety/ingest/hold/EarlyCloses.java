@@ -191,8 +191,8 @@ public final class EarlyCloses implements EarlyBlocks {
     }
 
     @Override
-    public KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted) {
-        return KeyCensus.of(store, windowStart, withheld, counted);
+    public KeyCensus countKeys(long windowStart, boolean byHome, LongPredicate withheld, LongPredicate counted) {
+        return KeyCensus.of(store, windowStart, byHome, withheld, counted);
     }
 
     public long heapBytes() {

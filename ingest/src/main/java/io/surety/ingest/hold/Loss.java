@@ -25,18 +25,13 @@ public final class Loss {
 
     /** How far it is down against any earlier time, less one key for each second since in which some came on. */
     public long keys() {
-        return fall(1).keys;
+        return fall().keys;
     }
 
     /** Less one more for each second in which some stopped. */
     long pastChance() {
-        Fall fall = fall(1);
+        Fall fall = fall();
         return Math.max(0, fall.keys - stopped.tailMap(fall.after + 1).size());
-    }
-
-    /** As many keys have come on as stopped in the slides up to this one. */
-    long madeUpThrough() {
-        return fall(0).after;
     }
 
     /** A copy for the slides [first, end). */
@@ -71,14 +66,14 @@ public final class Loss {
         return keys;
     }
 
-    private Fall fall(int chance) {
+    private Fall fall() {
         if (stopped.isEmpty()) {
             return new Fall(0, Long.MIN_VALUE);
         }
         long keys = 0;
         long after = Long.MIN_VALUE;
         for (Long2IntMap.Entry net : sum(cameOn, stopped, -1).long2IntEntrySet()) {
-            keys = Math.max(0, keys - net.getIntValue() - (cameOn.get(net.getLongKey()) > 0 ? chance : 0));
+            keys = Math.max(0, keys - net.getIntValue() - (cameOn.get(net.getLongKey()) > 0 ? 1 : 0));
             after = keys == 0 ? net.getLongKey() : after;
         }
         return new Fall(keys, after);

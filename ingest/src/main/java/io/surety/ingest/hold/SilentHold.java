@@ -73,6 +73,11 @@ public final class SilentHold {
         return homesWhere(own -> own.getLast().last == UNDECIDED);
     }
 
+    /** The same with newcomers. */
+    public LongSet silentOrNew() {
+        return homesWhere(own -> own.getLast().isOpenIn(through));
+    }
+
     /** The homes for which some slide past this one is open, newcomers aside. */
     public LongSet awaitedPast(long slide) {
         return homesWhere(

@@ -55,13 +55,6 @@ final class Turnover {
         return new Loss(changes, new Long2IntAVLTreeMap(stopped)).between(first, Long.MAX_VALUE);
     }
 
-    /** The keys that stopped in the slides up to this one are written off, or others have made up for them all. */
-    long replacedThrough(Long2IntMap stopped, long slide) {
-        // The newest may be the first of an outage, whatever has come on beside them.
-        long newest = slide - RecentCounts.UNPROVEN_SECONDS;
-        return Math.max(writtenOffThrough, Math.min(lossBefore(slide, stopped).madeUpThrough(), newest));
-    }
-
     long heapBytes() {
         return 40L * changes.size();
     }

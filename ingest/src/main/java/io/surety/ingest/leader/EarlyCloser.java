@@ -57,7 +57,9 @@ final class EarlyCloser {
         }
         SilentHold hold = machine.early().present();
         LongSet before = hold == null ? LongSet.of() : hold.silent();
-        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, before, foundShort);
+        // A newcomer may have a backlog for the seconds up to its first reading.
+        LongSet unheard = hold == null ? LongSet.of() : hold.silentOrNew();
+        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, unheard, foundShort);
         busy = true;
         proposer.hurry(
                 new Command.CloseEarly(

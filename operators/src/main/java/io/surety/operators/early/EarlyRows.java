@@ -96,6 +96,7 @@ public final class EarlyRows {
                     site.blocks()
                             .countKeys(
                                     windowEnd - keyed.longestWindowSeconds(),
+                                    keyed.feeds().stream().allMatch(feed -> feed.keyCount() == 1),
                                     silentAt(windowEnd, draft.silence),
                                     home -> isCounted(home, rows)),
                     site.blocks().readingsIn(windowEnd - plan.slideSeconds(), windowEnd),

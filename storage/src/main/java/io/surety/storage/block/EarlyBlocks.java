@@ -32,7 +32,7 @@ public interface EarlyBlocks {
     boolean mayBeUnseenSince(long home, long slide);
 
     /** Takes the homes that are withheld, and those of them whose last rows are known, if only to be none. */
-    KeyCensus countKeys(long windowStart, LongPredicate withheld, LongPredicate counted);
+    KeyCensus countKeys(long windowStart, boolean byHome, LongPredicate withheld, LongPredicate counted);
 
     /** Those saved so far in the slides (after, through], open or not. */
     long readingsIn(long after, long through);
