@@ -8,7 +8,7 @@ An independent test of SQL and the dataflow compared homes with the fleet's medi
 
 **Fix.** The planner lists an inner task's globals in its reader's plan. That task's root already reads each inner result for its label, and now copies their values into its own header, as a fifth kind of input note.
 
-**Cost.** Such a task's headers all differ, so it catches up by one commit for each result, where it took a run at once. That was not measured.
+**Cost.** Such a task's headers all differ, so it catches up by one commit for each result, where it took a run at once. On three nodes that shared three cores, 3,000 results took 11.7 and 12.5 s, against 8.8 and 6.9 s.
 A task that 0.3.0 stored keeps its plan, and so its empty `globals`, until it is added again.
 
 **Still open.** An aggregate of aggregated rows, such as the mean of the homes' medians, is known only to readers of those rows, so it is still left out. `NamesTest` marks it.
