@@ -45,7 +45,7 @@ public record ResultHeader(
 
     /** Only for a result that goes without silent homes. */
     private static final int VERSION_WITH_SILENT = 5;
-    /** Only for a result whose coverage does not follow from its row counts. */
+    /** Only for a result whose coverage does not follow from its row counts, or that has an inner task's globals. */
     private static final int VERSION_WITH_SHARE = 6;
 
     private static final int VERSION_WITHOUT_INHERITED = 2;
@@ -302,7 +302,8 @@ public record ResultHeader(
     }
 
     private int leastVersion() {
-        if (own.share != Coverage.of(own.withheld, own.rowCounts, own.inherited, own.silent).share) {
+        if (own.share != Coverage.of(own.withheld, own.rowCounts, own.inherited, own.silent).share
+                || !InputFlaw.globalsIn(inputs).isEmpty()) {
             return VERSION_WITH_SHARE;
         }
         if (!own.silent.equals(Silent.NONE)) {
