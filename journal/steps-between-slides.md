@@ -10,4 +10,4 @@
 
 **Not chosen.** Always counting from the first result after `from`. A client resumes from its last result plus one step, which need not be a `window_end`, so a resumed subscription would have changed its phase. An error would have needed the task's slide before the reply begins, and helps less.
 
-**Test.** `LongSlidesTest`, seen to fail. `ProgressLinesTest` used this case to reach the last progress line of a reply with no `until`. It now reaches it with a step past every clock, and asserts the same lines.
+**Test.** `LongSlidesTest`, seen to fail. `ProgressLinesTest` used this case to reach the last progress line of a reply with no `until`. It now reaches it with a step past every clock, and asserts the same lines. `SqlOnClusterTest` demanded the empty reply itself, and now demands the three results.

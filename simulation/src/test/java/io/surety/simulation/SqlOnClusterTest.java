@@ -97,8 +97,8 @@ class SqlOnClusterTest {
                 .extracting(line -> line.substring(0, 2))
                 .containsExactly("17", "37", "57");
         assertThat(read("shifted", T, T + 59, 20))
-                .as("steps that meet no window's end")
-                .isEmpty();
+                .as("steps from between two windows' ends")
+                .containsExactly("7 [[7,84,7]]", "27 [[20,240,20]]", "47 [[13,156,20]]");
     }
 
     @Test
