@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,8 +29,7 @@ class LaggingSurvivorTest {
             """.replace(
                     "$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + WINDOW + "' SECOND)");
 
-    private int nodes = 5;
-    private Grid grid = new Grid(1, nodes);
+    private Grid grid = new Grid(1, 5);
     private long lostAt;
 
     /** The first three nodes are the control nodes. */
@@ -43,7 +41,7 @@ class LaggingSurvivorTest {
         grid.cluster.machine(lagging).kill();
         grid.run(15);
         lostAt = now();
-        loseAndRecover(lagging, emptied, removed);
+        TwoLostNodes.loseAndRecover(grid, lagging, emptied, removed);
         grid.run(35);
         grid.cluster.awaitServing();
 
@@ -81,8 +79,7 @@ class LaggingSurvivorTest {
 
     @Test
     void ofThreeNodesNoneIsLeftToSayWhatTheSurvivorMissed() {
-        nodes = 3;
-        grid = new Grid(1, nodes);
+        grid = new Grid(1, 3);
         theClusterServesAgainWithTrueLabels(2, 0, 1);
 
         assertThat(grid.cluster.status(2).streams())
@@ -116,7 +113,7 @@ class LaggingSurvivorTest {
         advance(start + 10, "homes");
         grid.run(15);
 
-        loseAndRecover(lagging, 3, 4);
+        TwoLostNodes.loseAndRecover(grid, lagging, 3, 4);
         // Only the replicas that ran all along are left to answer.
         grid.cluster.machine(lagging).kill();
         grid.run(3);
@@ -135,7 +132,7 @@ class LaggingSurvivorTest {
         long end = now() - 8;
         JsonNode published = grid.results("early", end, end).getFirst();
 
-        loseAndRecover(2, 0, 1);
+        TwoLostNodes.loseAndRecover(grid, 2, 0, 1);
 
         assertThat(grid.results("early", end, end).getFirst().get("quality")).isEqualTo(published.get("quality"));
     }
@@ -152,27 +149,6 @@ class LaggingSurvivorTest {
     private void advance(long second, String... streams) {
         for (String stream : streams) {
             grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(stream, second * 1000));
-        }
-    }
-
-    private void loseAndRecover(int lagging, int emptied, int removed) {
-        grid.nodesMayExit = true;
-        grid.cluster.machine(emptied).powerLoss();
-        grid.cluster.machine(emptied).disk().wipe();
-        grid.cluster.machine(removed).kill();
-        supervise(removed, 10);
-        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
-        supervise(removed, 10);
-        grid.cluster.awaitServing();
-    }
-
-    private void supervise(int removed, int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            IntStream.range(0, nodes)
-                    .filter(node ->
-                            node != removed && !grid.cluster.machine(node).isUp())
-                    .forEach(grid.cluster::restart);
-            grid.simulation.runFor(1_000);
         }
     }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The record of contracts, refusals and nodes, through faults. */
@@ -284,6 +285,27 @@ class RecordTest {
         assertThat(record(0, HOUR_END).streams())
                 .extracting(RecordReport.Tally::name, RecordReport.Tally::counts)
                 .containsExactly(tuple("s", Map.of("late", 10L)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a deletion waits half a second for the nodes' counts",
+            withExceptions = AssertionError.class)
+    void aStreamThatIsDeletedWhileANodeIsPausedKeepsThatNodesRefusals() {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        simulation.await(cluster.gateway(0).deleteTask("lasting"));
+        simulation.await(cluster.gateway(0).deleteTask("fleeting"));
+        run(5_000);
+        int controller = controller();
+        refuseTen((controller + 1) % 3, id);
+        cluster.machine((controller + 1) % 3).pause(3_000);
+        simulation.await(cluster.gateway(controller).deleteStream("s"));
+        run(10_000);
+
+        assertThat(record(0, HOUR_END).streams())
+                .map(stream -> sum(stream.counts()))
+                .containsExactly(10L);
     }
 
     /** As a server does before it answers. */

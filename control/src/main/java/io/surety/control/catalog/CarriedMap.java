@@ -36,6 +36,9 @@ public final class CarriedMap {
         draft.skipVersionsThrough(newest.version());
         draft.setUnreachable(lost);
         List<TaskEntry> stranded = new ArrayList<>();
+        List<VertexEntry> fed = draft.map().vertices().stream()
+                .filter(vertex -> canGoOn(draft, vertex))
+                .toList();
         for (StreamEntry stream : draft.map().startedStreams()) {
             if (missed) {
                 stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
@@ -43,12 +46,25 @@ public final class CarriedMap {
             labelMissedSlides(draft, stream, newest);
             stranded.addAll(leaveSpentSlides(draft, stream, newest));
         }
+        Graph graph = new Graph(draft.map());
+        fed.stream()
+                .filter(vertex -> !canGoOn(draft, vertex))
+                .forEach(vertex ->
+                        stranded.addAll(graph.readersOf(vertex.vertex().asSource())));
         if (!stranded.isEmpty()) {
             FreshStart.restart(
                     draft, stranded, "its latest results were lost with the control nodes, and their input is gone");
         }
         Rewinds.ofAllReaders(draft);
         return draft;
+    }
+
+    private static boolean canGoOn(Draft draft, VertexEntry vertex) {
+        return vertex.start() != null
+                && Mending.hasInputs(
+                        draft,
+                        vertex,
+                        draft.markOf(FeedId.vertex(vertex.id(), 0)).safe());
     }
 
     /** A feed that the log has not heard of begins again. */

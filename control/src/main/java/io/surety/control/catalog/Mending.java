@@ -89,9 +89,14 @@ public final class Mending {
             return keeps(draft, blocks, KeyedOperators.readsAfter(task.plan(), after))
                     && keeps(draft, FeedId.globals(task.id()), after);
         }
-        return map.vertex(feed.owner()).orElseThrow().vertex().inputs().stream()
-                .allMatch(edge ->
-                        keeps(draft, map.feedOf(edge.from()), edge.history().readsAfter(after)));
+        return hasInputs(draft, map.vertex(feed.owner()).orElseThrow(), after);
+    }
+
+    /** Whether a vertex's output past a slide can still be made. */
+    static boolean hasInputs(Draft draft, VertexEntry vertex, long after) {
+        return vertex.vertex().inputs().stream()
+                .allMatch(edge -> keeps(
+                        draft, draft.map().feedOf(edge.from()), edge.history().readsAfter(after)));
     }
 
     private static boolean keeps(Draft draft, FeedId input, long after) {
