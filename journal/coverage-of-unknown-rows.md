@@ -16,9 +16,4 @@ It costs a pass over the key table for each result in a hold. A task whose `HAVI
 
 `SilentHomesTest.labelsAreTrueThroughKillsAndSplits` then gave 43/59 for a true 43/60, once other changes had shifted its timing. A split's child did not answer for its first result. It had reported five rows, which left out its one silent home, and the last header counted that home only under the parent. Such a child now takes its parent's count. This fits the 0.87 above at least as well.
 
-## Still open
-
-An independent test of this fix found that it makes coverage too low in two cases, so that a task waits where 0.3.0 went on. Neither has a marked test.
-
-- A home that `HAVING` is known to have hidden passes for one with no count, so 40 of 50 rows gave 0.656. `ShownRows.hasCountOf` must tell none from unknown.
-- Homes that left before the hold are withheld and counted, so 450 of 500 rows gave 0.667. `SilentHomes` takes all stopped keys, even those that others have made up for.
+This fix was [too low in two cases, and still too high in two](coverage-of-homes-with-no-rows.md).

@@ -97,7 +97,7 @@ public final class SilentHomes {
     /**
      * The homes that lack a key which does not plainly owe the second. Where nothing tells whether that key was due, any reading
      * since clears its home, unless that was silent or all are in doubt. Where it has missed a reading, it takes another key that
-     * is in the second or was not due.
+     * is in the second or, unless the first never skips and is back, one that was not due.
      */
     private LongSet absent(Debts debts, BitSet here, boolean inDoubt) {
         BitSet unknown = (BitSet) debts.undecided().clone();
@@ -111,6 +111,7 @@ public final class SilentHomes {
                 .forEach(missed::set);
         LongSet unsure = homesOf(unknown);
         LongSet absent = homesOf(missed);
+        LongSet lapsed = homesOf(debts.lapsed());
         BitSet missing = union(unknown, missed, debts.skipped());
         long slide = debts.second().slide();
         for (int id = 0; id < keys.idLimit(); id++) {
@@ -121,7 +122,7 @@ public final class SilentHomes {
             if (!inDoubt && keys.hasReadingPast(id, slide - 1) && !silentBefore.contains(home)) {
                 unsure.remove(home);
             }
-            if (here.get(id) || (!missing.get(id) && isBetweenReadings(id, slide))) {
+            if (here.get(id) || (!missing.get(id) && !lapsed.contains(home) && isBetweenReadings(id, slide))) {
                 absent.remove(home);
             }
         }
