@@ -42,8 +42,8 @@ The first row is a way to get J4's refusals. The large runs that showed them wer
 
 | check | now |
 | --- | --- |
-| `--silent` skipped both checks of holds | It runs them, for a home that has nothing in the second and a key that had reported every second until then. |
-| `ShortSecondsAreHeld` wrote off every stopped key | It does so only where a hold may have run out, a key may have been freed, or the partition is a child. A quarter of the metered scenarios have an outage that spreads by 4% a second. |
+| `--silent` skipped both checks of holds | It runs them, for a home that has nothing in the second and a key that had reported every second until then. Seed 96 then found a refusal, [since cured](homes-that-resume-in-an-outage.md). |
+| `ShortSecondsAreHeld` wrote off every stopped key | It does so only where a hold may have run out, a key may have been freed, or the partition is a child. A quarter of the metered scenarios have an outage that spreads by 4% a second. With the rule for arrears taken out, seed 429 fails. |
 | `ThinSecondsAreHeld` needs the whole stream thin | Left. Without that, seed 30 of `--silent` fails for one partition of a stream that is not thin, and `below` is a share of the stream. |
 | `OnlyShortSecondsAreHeld` | Left. Of 150 seeds, eight needed the 500 ms in which a close is logged. None needed the other three excuses, but each stands for [a hold that the manual describes](held-up-readings.md). |
-| `OutageTest`, regular lulls | Left. The shrinking fleet's test is as it was in 0.2. A lull that outlasts the lateness begins like an outage. |
+| `OutageTest`, regular lulls | Left. A lull that outlasts the lateness begins like an outage. So does a fleet that shrank only 4 s ago, whose old test is back, marked. |

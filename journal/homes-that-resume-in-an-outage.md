@@ -16,3 +16,5 @@ Listing each refused key of a churning `FleetTrace` gave three kinds. The guess 
 
 **Tests.** `HoldRuleTest.homesThatChurnLoseNoBacklog…` failed, and `EarlyCloseTest.aBacklogThatLeavesOutOneSecond…` lost its mark.
 `noSecondIsHeldForReadingsThatItWouldRefuse` needed the very refusal that is now cured. Its homes now skip a reading first, and its assertions are unchanged.
+
+**One more.** Once `--silent` checked holds again, seed 96 refused the reading of a home that had nothing in a held second. One of its keys had lapsed, and a slow one that was not due cleared the home. That is no evidence, and no longer counts against a lapse.

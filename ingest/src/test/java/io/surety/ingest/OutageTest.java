@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -788,9 +789,19 @@ class OutageTest {
 
     @Test
     void outageThatIsAddedDoesNotHoldAFleetWhoseClosedSecondsShowThatItHasShrunk() {
+        assertIsNotHeldOnceShrunkFor(15);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its open seconds look like the start of an outage", withExceptions = AssertionError.class)
+    void norOneWhoseOpenSecondsShowIt() {
+        assertIsNotHeldOnceShrunkFor(4);
+    }
+
+    private void assertIsNotHeldOnceShrunkFor(int seconds) {
         change(Timing.of(PLUGS, null));
         runInTurns(70, 300);
-        runInTurns(15, 100);
+        runInTurns(seconds, 100);
         change(HOLDING);
 
         for (int second = 0; second < 70; second++) {
