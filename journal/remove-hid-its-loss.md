@@ -8,6 +8,6 @@
 
 **Fix.** Each log speaks for itself. A voter with none is lost, and one whose guard still doubts its disk gets a sentence with an "if". The command asks for a dry run first, and prints its lines even if the removal is not confirmed. That costs one more round of questions.
 
-A log that is not open yet is not doubted, or every removal after a stop of all nodes would warn. So an old copy can still go unnamed while there is no controller.
+At first a log that was not open yet was not doubted, so an old copy went unnamed while there was no controller. It is now. Tokens could not settle it: a copy from the node's present run has the same one, and looks just like a disk whose node was cut off. The cost is that a removal after a stop of all nodes prints such an "if" for each group that it touches. `RemovalBesideAStaleNodeTest.soItCanInOneCommand` demanded silence there, and now demands those lines and no certain loss.
 
 **Test.** `RemovalNamesItsLossTest`. No test covers the repeated request.
