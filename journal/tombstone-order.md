@@ -17,3 +17,5 @@ The first version forgot at a restart, and a replay could then date a record oth
 **Cost.** A row beside a tombstone may be saved with a later time than its own. A table's sink remembers 100,000 keys, and reads up to 100,000 records of each partition again at a rebalance.
 
 **Tests.** `TableOrderTest`, and `SinkIT.aTombstoneAndItsRowsKeepTheirOrderThroughARestart`.
+
+Commit `3642dea6` mends three faults that an independent test found in this fix: rows lost from a topic that was made again, a resent row that undid its tombstone, and too long a reach.
