@@ -9,3 +9,8 @@
 **Cost.** The copy is made in one step on the partition's loop. Its heap was already reserved. A window that holds a reading whose expression failed is still read again.
 
 **Tests.** `KeyedOperatorsTest.aForkDoesNotReadTheWindowAgain` failed in all four cases. Each of that class's 300 random scenarios now also forks, and compares every later result.
+
+## The first case still fails
+
+Its one rerun, on three cores shared with simulations, gave no result during the hold: all 39 were late, by up to 44 s. That is worse than when it was found, and looks like a task that waits, not like a reload. It was not traced, and its control was not run.
+The guess is coverage: the 20,000 loaded plugs stop before the hold, and homes that left lately are withheld since [the cure of B56](first-homes-of-an-outage.md). Want of heap for the copy has not been ruled out.
