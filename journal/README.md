@@ -505,4 +505,47 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Reading a wide task ran every node out of heap (B47)](wide-input-of-a-task.md)
 - [Wrong plans of 0.3.0](wrong-plans-of-0.3.0.md)
 - [YAML aliases](yaml-aliases.md)
+- [A hold reloaded a median's window (B78)](a-copy-of-the-window.md)
+- [A later controller blamed the meters (J27)](a-later-controller-and-a-hold.md)
+- [Connect's own dead letters expired at once, and its commit could stall (J14, J55)](connects-own-letters.md)
+- [Coverage took no rows for unknown rows](coverage-of-homes-with-no-rows.md)
+- [MQTT refused local times while the hour repeated](devices-in-the-repeated-hour.md)
+- [The last devices of a lost node (J1)](devices-of-a-lost-node.md)
+- [The first release's plans still fail near 2^63 (J57)](first-plans-at-the-lowest-number.md)
+- [`flush` and `close` hid a send that had already failed](flush-after-a-failure.md)
+- [A few wrong clocks made good readings late (J9)](future-notes.md)
+- [On three nodes, lost seconds had no `gap`](gap-with-no-witness.md)
+- [`surety generate` refused a stream with an appended column (B93)](generate-after-an-appended-column.md)
+- [`globals` was empty after a further join (B87)](globals-after-a-join.md)
+- [A gzipped table got too little time to load](gzipped-tables-lead.md)
+- [Backlogs that early closes refused (J6, J7)](homes-that-resume-in-an-outage.md)
+- [A join hung after two control nodes were lost](join-stuck-after-control-loss.md)
+- [Derived streams kept the wrong lateness](lateness-of-derived-streams.md)
+- [The rest of the outages that spread (B58, B59)](losses-of-a-whole-fleet.md)
+- [A join has no `gap` over its table's lost seconds (open)](lost-seconds-of-a-table.md)
+- [B86, in part: a new join skipped a window despite `retain`](new-join-skipped-a-window.md)
+- [A new reading at QoS 1 was taken for a resend](new-pulse-at-qos-1.md)
+- [One old row failed a whole send after any resend](old-row-after-a-resend.md)
+- [One late result paged for a day (B90)](one-late-result-paged.md)
+- [A removal after a split tried to delete healthy tasks](removal-after-a-split.md)
+- [A resend after `remember` was late, and might have counted](resend-after-remember.md)
+- [A resend under a new token counted twice](resend-under-a-new-token.md)
+- [A rewound partition kept one replica](rewound-partition-had-one-replica.md)
+- [A source by row failed at a restart, though it had missed nothing (B85, J55)](rows-keys-in-offsets.md)
+- [J13: salvage left holes that another copy could fill](salvage-fills-holes.md)
+- [The sink guessed which converter had read a record](sink-guessed-its-converter.md)
+- [A subscriber skipped the result that removed its last rows](skipped-all-clear.md)
+- [More silent differences from PostgreSQL (B45, J23)](sql-against-postgresql.md)
+- [Common clients could not connect (B91)](sql-common-clients.md)
+- [SQL logins hung or failed for good (B80)](sql-logins-that-hung.md)
+- [Queries of retained results were told that they had expired](sql-ranges-that-were-refused.md)
+- [Answers that were sent kept their room (B81)](sql-sent-answers.md)
+- [`--step` gave nothing (B93)](steps-between-slides.md)
+- [B70: new terms waited for all of `ahead`](terms-waited-for-ahead.md)
+- [A tombstone and its rows took effect in the wrong order (B36)](tombstone-order.md)
+- [`surety results --rows changes` printed whole lines unmarked](unmarked-whole-lines.md)
+- [A webhook stayed with a node that reached only the controller (B82)](webhook-cut-off.md)
+- [Webhooks and sources crawled through empty and failed results (B83)](webhook-leaps.md)
+- [The new HTTP client refused replies that the old one took](webhook-odd-replies.md)
+- [Open bugs where two histories look alike, and some where they do not](what-disks-cannot-tell.md)
 - [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)

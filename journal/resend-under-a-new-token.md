@@ -18,6 +18,6 @@ The sessions of 0.3.0 lie in other groups. A connection looks there first, stays
 
 **Cost.** One more commit for each connection to a secured cluster that has sessions. Two devices that share an id but not a token are now told, once, that a session is present.
 
-**Not covered.** A device that goes back to its old token within a day finds that session as it left it. An old connection is not shut out by one with another token. A token that changes at the very upgrade finds no session.
+**Not covered.** A device that goes back to its old token within a day finds that session as it left it, and an independent test of this fix lost a pulse that way. The same packets come from two devices that share an id, of which the first resends; there the pulse must not count. That case is marked in `MqttTokensTest`. An old connection is not shut out by one with another token. A token that changes at the very upgrade finds no session.
 
 **Tests.** `MqttTokensTest` replaces a test of the names alone. Three of its cases fail without the copy. The first script counts 1.

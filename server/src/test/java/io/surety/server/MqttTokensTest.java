@@ -16,6 +16,7 @@ import io.surety.client.Credentials;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.NodeSecrets;
 import io.surety.server.access.Role;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +97,14 @@ class MqttTokensTest {
         pulse(connect("old", false, false), 1);
         release(pulse(connect("new", false, true), 1));
         pulse(connect("new", false, true), 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no token may change another's session", withExceptions = AssertionError.class)
+    void aNewPulseCountsAfterGoingBackToTheOldToken() throws IOException {
+        pulse(connect("old", false, false), 1).close();
+        release(connect("new", false, true));
+        pulse(connect("old", false, true), 2);
     }
 
     @Test
