@@ -16,7 +16,6 @@ import io.surety.client.Credentials;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.NodeSecrets;
 import io.surety.server.access.Role;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A meter of equal pulses, all with one packet id, that connects with various tokens. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
