@@ -11,6 +11,7 @@ An independent test of SQL and the dataflow compared homes with the fleet's medi
 **Cost.** Such a task's headers all differ, so it catches up by one commit for each result, where it took a run at once. On three nodes that shared three cores, 3,000 results took 11.7 and 12.5 s, against 8.8 and 6.9 s.
 A task that 0.3.0 stored keeps its plan, and so its empty `globals`, until it is added again.
 
-**Still open.** An aggregate of aggregated rows, such as the mean of the homes' medians, is known only to readers of those rows, so it is still left out. `NamesTest` marks it.
+**Still open.** An aggregate of aggregated rows, such as the mean of the homes' medians, is known only to readers of those rows, so it is still left out. `NamesTest` marks it, and a global `COUNT(DISTINCT)` over readings, which an independent test of this fix found missing. That is counted from rows too, as is any global that value counts cannot answer. The root would have to read all of an inner task's rows, which was not tried.
+An unread global whose argument divides by zero fails a query that has a further join, as it did in 0.3.0: an inner task gives all its aggregates, since it is planned before its reader. `JoinedGlobalsTest` marks it.
 
 **Test.** `JoinedGlobalsTest` compares with the query that has no further join, through restarts, and with no rows.

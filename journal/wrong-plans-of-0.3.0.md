@@ -19,3 +19,8 @@ Rows are published as changes. A sound plan whose state was wrong, through a [sh
 ## It failed a sound task
 
 An independent test of the upgrade had two `INTEGRAL`s with one interval, and read one. Both keep the same rows, yet the task failed, since the review counted aggregates. It now counts the different ways in which they keep rows: by gap, filter, and any value that may be missing. `PlanReviewTest` shows it. An unread one that keeps only fewer rows is still taken for a fault.
+
+## It failed another
+
+An independent test of the fixes used a WITH name with an `INTEGRAL` twice, and joined a further global between the uses. Since inner tasks [pass on their globals](globals-after-a-join.md), the second use has one more, and so is a second inner task, where 0.3.0 shares one. The review took the extra `INTEGRAL` for a lost one.
+It now plans inner tasks with no globals to pass on, as all plans under review have them. Comparing without duplicates would have hidden a real loss. A new task of this shape still runs both inner tasks. `PlanReviewTest` shows it.

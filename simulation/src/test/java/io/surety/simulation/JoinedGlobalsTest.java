@@ -1,10 +1,13 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A further join leaves a result's globals as they were. */
 class JoinedGlobalsTest {
@@ -22,8 +25,8 @@ class JoinedGlobalsTest {
     @ValueSource(strings = {FLEET + TABLE + " WHERE own > m", TABLE + FLEET, FLEET + " AND own > m + 1000" + TABLE})
     void whateverItsPlaceAndEvenWithNoRows(String joins) {
         grid.declare("partitions: 3");
-        add("plain", FLEET);
-        add("joined", joins);
+        add("plain", QUERY + FLEET);
+        add("joined", QUERY + joins);
         grid.goLive();
         grid.run(10);
         for (int node = 0; node < 3; node++) {
@@ -39,8 +42,26 @@ class JoinedGlobalsTest {
                 .anyMatch(line -> !line.contains("null"));
     }
 
-    private void add(String name, String joins) {
-        grid.apply("tasks: {" + name + ": {sql: \"" + QUERY + joins + "\", contract: {ceiling: 6s}}}");
+    @Test
+    @ExpectedToFail(
+            value = "an inner task gives all its aggregates, read or not",
+            withExceptions = AssertionError.class)
+    void anUnreadGlobalThatDividesByZeroFailsNothing() {
+        grid.declare("partitions: 3");
+        String failing = QUERY.replace("COUNT(*)", "SUM(100 / plug)");
+        add("plain", failing + FLEET);
+        add("joined", failing + FLEET + TABLE);
+        grid.goLive();
+        grid.run(20);
+
+        long last = grid.simulation.nowMs() / 1000 - 10;
+        List<String> plain = globals("plain", last);
+        assertThatCode(() -> assertThat(globals("joined", last)).isEqualTo(plain))
+                .doesNotThrowAnyException();
+    }
+
+    private void add(String name, String sql) {
+        grid.apply("tasks: {" + name + ": {sql: \"" + sql + "\", contract: {ceiling: 6s}}}");
     }
 
     private List<String> globals(String task, long last) {

@@ -189,7 +189,9 @@ public final class PlanReview implements Replanner {
 
         @Override
         public TaskDefinition innerTask(BoundQuery part) {
-            return ManifestCompiler.innerTaskOf(PlannedQuery.of(part));
+            // Those under review pass on no globals, which could make two inner tasks of what they share.
+            return ManifestCompiler.innerTaskOf(
+                    PlannedQuery.of(new BoundQuery(part.result(), part.globals(), List.of())));
         }
 
         @Override

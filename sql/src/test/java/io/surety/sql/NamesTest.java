@@ -74,9 +74,19 @@ class NamesTest {
 
     @Test
     void aGlobalIsStillNamedAfterAFurtherJoin() {
+        requireNamedAfterAFurtherJoin("MEDIAN(load)");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is counted from rows, like a summary of them", withExceptions = AssertionError.class)
+    void aDistinctCountIsStillNamedAfterAFurtherJoin() {
+        requireNamedAfterAFurtherJoin("COUNT(DISTINCT load)");
+    }
+
+    private static void requireNamedAfterAFurtherJoin(String global) {
         String sql =
-                "SELECT home FROM (%s) JOIN (SELECT window_end, MEDIAN(load) AS m FROM %s GROUP BY window_end) USING (window_end) JOIN peak USING (window_end, home) WHERE own > m"
-                        .formatted(HOMES.replace("%s", "own"), WINDOW);
+                "SELECT home FROM (%s) JOIN (SELECT window_end, %s AS m FROM %s GROUP BY window_end) USING (window_end) JOIN peak USING (window_end, home) WHERE own > m"
+                        .formatted(HOMES.replace("%s", "own"), global, WINDOW);
 
         assertThat(plan(sql).plan().gather().shown()).hasSize(1);
     }
