@@ -14,6 +14,7 @@ class OpenDifferencesTest extends Fixture {
             array[interval '2 months'] | {"2 mons"}
             to_json(to_timestamp(0)) | "1970-01-01T01:00:00+01:00"
             timestamp '2023-01-01 10:00:00.678'::timestamp(1) | 2023-01-01 10:00:00.7
+            concat_ws(',', false) | f
             ceil(-0.5::float8) | -0
             -2 >> -2 | -1
             regexp_replace('a', 'a', '\\b') | \\b

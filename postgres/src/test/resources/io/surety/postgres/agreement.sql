@@ -63,3 +63,22 @@ select row(1, 'a b') -- or an error
 select count(*) from loads where home = (round(5) / 2 * 2)::bigint
 select count(*) from loads where window_end > to_timestamp(1800000090 + round(2.5::float8))
 select interval '-1 day 2 hours' + timestamptz '2023-10-29 00:30:00Z'
+-- Columns of one name and two types.
+select max(round(a.v, 2)), max(round(b.v, 2)), max(trunc(a.v, 1)), max(trunc(b.v, 1)) from (select 2 as v) a, (select load as v from loads) b
+select round(a.v, 2), round(b.v, 2) from (select 2 as v) a, (select 17.864 as v) b group by round(a.v, 2), round(b.v, 2)
+select round(v, 2), (select round(v, 2) from (select 17.864 as v) b) from (select 2 as v) a
+with b as (select round(v, 2) as r from (select 17.864 as v) c) select round(v, 2), r from (select 2 as v) a, b
+select a.v::int, b.v::int, round(a.v), round(b.v) from (select avg(home) as v from loads) a, (select 4.5::float8 as v) b
+select round(v, 2), round(b.v, 2) / 4, round(b.v)::text from (select 2 as v) a join (select 2.0 as v) b using (v)
+-- Repairs of what other repairs give.
+select round(100 * count(*) / 7) || '%' = '12857%', length(trunc(count(*))::text), length(concat(sign(count(*)), sign(max(share)))) from loads
+select round(round(home) / 4), (round(home, 0) / 4)::int, round(round(home, 0) / 4, 1), round(round(home, 0) / 4) from loads group by home order by home
+select round(2), extract(epoch from to_timestamp(2.5))::int, date_part('epoch', to_timestamp(2.5))::int, (2500 / 1e3)::int, 2.5::float8::int
+select length(round(home) || '%'), count(*) from loads group by 1
+select date_trunc('month', date '2023-11-15') - date_trunc('month', date '2023-10-15')
+select date_bin('1 day', window_end::date, '2023-10-01'), count(*) from loads group by 1
+select min(date_bin('1 day', window_end::date, date '2023-10-01')), date_bin('7 hours', date '2023-07-14', timestamp '2001-01-01') from loads
+select date_bin('1 day', timestamp '2023-07-14 23:13:00', timestamptz '2001-01-01 00:00:00Z'), date_bin('1 day', timestamp '2023-07-14 23:13:00', date '2001-01-01')
+select date_bin('7 hours', window_end::date, '2023-10-01 03:00:00') as b from loads group by date_bin('7 hours', window_end::date, '2023-10-01 03:00:00')
+select concat(odd::text, odd, odd::int, home::int::boolean), length(concat(home::float8, share::numeric(3,1))), length(home::float8 || ''), length((share * 2)::numeric(3,1) || '') from loads where load = 1.010
+select length(share * 2 || '') as l, length(concat(share * 2, odd)), length((share * 2)::text || '') from loads group by l, 2, 3 order by 1, 2

@@ -46,7 +46,8 @@ final class Doubles {
             }
             return of(given, input);
         } else if (text(term, "name").matches("date_part|epoch")) {
-            return syntax.hasAt(term, "extract") ? Kind.NUMERIC : Kind.UNKNOWN;
+            // The second is how DuckDB spells the first.
+            return syntax.hasAt(term, "extract") || syntax.hasAt(term, "main.date_part") ? Kind.NUMERIC : Kind.UNKNOWN;
         }
         Stream<Kind> parts = Stream.concat(term.path("children").valueStream(), Plans.outcomesOf(term))
                 .map(part -> of(part, input));

@@ -7,54 +7,86 @@ import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Rewrites the terms that DuckDB would answer otherwise than PostgreSQL for some types only. The plan tells the types. */
 final class Repairs {
-    private static final String SPELT_OTHERWISE = "FLOAT\\d|INTERVAL";
+    private final JsonNode plan;
+    private final Syntax syntax;
+    private final IdentityHashMap<JsonNode, String> repairs = new IdentityHashMap<>();
 
-    private Repairs() {}
+    private Repairs(String sql, Sandbox sandbox) throws SQLException {
+        plan = sandbox.plans(sql, false);
+        syntax = new Syntax(sql, sandbox);
+    }
 
+    /** Types are put right first, since they decide the other repairs. */
     static String of(String sql, Sandbox sandbox) throws SQLException {
-        JsonNode plan = sandbox.plans(sql, false);
-        Syntax syntax = new Syntax(sql, sandbox);
-        IdentityHashMap<JsonNode, String> repairs = new IdentityHashMap<>();
-        int places = placesLost(plan, syntax);
+        Repairs written = new Repairs(sql, sandbox);
+        written.apply((term, _) -> repairOfType(term));
+        String typed = written.syntax.spell();
+        return (typed.equals(sql) ? written : new Repairs(typed, sandbox)).ofValues(sandbox);
+    }
+
+    private void apply(BiFunction<JsonNode, Operator, @Nullable String> choice) throws SQLException {
+        List<Operator> steps = new Operator(plan.path(0), null, _ -> OptionalLong.empty(), Evidence.NONE)
+                .steps()
+                .toList();
+        Set<JsonNode> planned = steps.stream()
+                .flatMap(Operator::terms)
+                .filter(term -> is(term, "expression_class", "BOUND_FUNCTION"))
+                .map(term -> term.path(Syntax.PLACE))
+                .collect(Collectors.toSet());
+        steps.forEach(step -> step.terms().forEach(term -> {
+            String repair = choice.apply(term, step);
+            if (repair != null) {
+                List<JsonNode> twins = syntax.termsBehind(term, mayBinDates(term) ? "date_bin" : text(term, "name"));
+                // A twin that is in the plan itself goes by its own types.
+                Stream.concat(
+                                twins.stream().limit(1),
+                                twins.stream().filter(twin -> !planned.contains(twin.path(Syntax.PLACE))))
+                        .forEach(written -> repairs.put(written, repair));
+            }
+        }));
+        for (JsonNode term : syntax.terms()) {
+            String repair = repairs.remove(term);
+            if (repair != null) {
+                syntax.replace(term, repair);
+            }
+        }
+    }
+
+    private String ofValues(Sandbox sandbox) throws SQLException {
+        int places = placesLost();
         String widened = "it + 0." + "0".repeat(places);
         if (places > 0) {
             // A plan does not say where its sums were written.
             syntax.calls("sum").forEach(call -> repairs.put(call, widened));
         }
         Doubles doubles = new Doubles(syntax);
-        new Operator(plan.path(0), null, _ -> OptionalLong.empty(), Evidence.NONE)
-                .steps()
-                .forEach(step -> step.terms().forEach(term -> {
-                    // A join's terms read either side.
-                    Function<JsonNode, Doubles.Kind> kinds =
-                            part -> step.isJoin() ? Doubles.Kind.UNKNOWN : doubles.of(part, step.child(0));
-                    String repair = switch (text(term, "expression_class")) {
-                        case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds);
-                        case "BOUND_CAST" -> repairOfCast(term, kinds);
-                        default -> null;
-                    };
-                    if (repair != null) {
-                        syntax.termsBehind(term).forEach(written -> repairs.put(written, repair));
-                    }
-                }));
-        for (JsonNode term : syntax.terms()) {
-            String repair = repairs.get(term);
-            if (repair != null) {
-                syntax.replace(term, repair);
-            }
-        }
+        apply((term, step) -> {
+            // A join's terms read either side.
+            Function<JsonNode, Doubles.Kind> kinds =
+                    part -> step.isJoin() ? Doubles.Kind.UNKNOWN : doubles.of(part, step.child(0));
+            return switch (text(term, "expression_class")) {
+                case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds);
+                case "BOUND_CAST" -> repairOfCast(term, kinds);
+                default -> null;
+            };
+        });
+        Nesting.boundIn(syntax);
         Meanings.keepIn(syntax);
         String repaired = syntax.spell();
-        if (places > 0 && placesLost(sandbox.plans(repaired, false), new Syntax(repaired, sandbox)) > 0) {
+        if (places > 0 && new Repairs(repaired, sandbox).placesLost() > 0) {
             throw SqlState.NOT_SUPPORTED.because(
                     "decimals of different scales would be rounded where they meet: cast them to one numeric(38, s)");
         }
@@ -70,53 +102,62 @@ final class Repairs {
         if (cast.path(Syntax.PLACE).equals(given.path(Syntax.PLACE))) {
             return null;
         } else if (Plans.typeOf(cast).equals("VARCHAR")) {
-            return typeOf(given).matches(SPELT_OTHERWISE) ? "pg_text(a)" : null;
+            return spellerOf(given, false).isEmpty() ? null : spellerOf(given, false) + "(a)";
         }
         return typeOf(cast).matches("INT\\d")
                         && typeOf(given).equals("FLOAT8")
                         && kinds.apply(given) == Doubles.Kind.NUMERIC
-                ? "cast_to_type(round(a), it)"
+                ? (cast.path("try_cast").asBoolean(false) ? "try_" : "") + "cast(round(a) as " + Plans.typeOf(cast)
+                        + ")"
                 : null;
     }
 
-    private static @Nullable String repairOfJoined(JsonNode call) {
-        JsonNode parts = call.path("children");
-        boolean concat = is(call, "name", "concat");
-        if (parts.size() > Syntax.MAX_ARGUMENTS
-                || parts.valueStream()
-                        .map(part -> typeOf(part.has("child") ? part.path("child") : part))
-                        .noneMatch(type -> type.matches(SPELT_OTHERWISE) || (concat && type.equals("BOOL")))) {
-            return null;
-        }
-        return concat
-                ? IntStream.range(0, parts.size())
-                        .mapToObj(at -> "pg_output(" + (char) ('a' + at) + ")")
-                        .collect(Collectors.joining(", ", "concat(", ")"))
-                : "pg_text(a) || pg_text(b)";
+    /** The macro that makes PostgreSQL's text of a term. Empty if DuckDB's is the same. */
+    private static String spellerOf(JsonNode term, boolean inConcat) {
+        return switch (typeOf(term)) {
+            case "FLOAT4", "FLOAT8" -> "pg_float_text";
+            case "INTERVAL" -> "pg_interval_text";
+            case "BOOL" -> inConcat ? "pg_boolean_text" : "";
+            default -> "";
+        };
     }
 
-    private static @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds) {
-        if (text(call, "name").matches("concat|\\|\\|") && Plans.typeOf(call).equals("VARCHAR")) {
-            return repairOfJoined(call);
+    private @Nullable String repairOfJoined(JsonNode call) {
+        boolean concat = is(call, "name", "concat");
+        List<String> spellers = call.path("children")
+                .valueStream()
+                .map(part -> spellerOf(part.has("child") && !syntax.hasCast(part) ? part.path("child") : part, concat))
+                .toList();
+        if (spellers.size() > Syntax.MAX_ARGUMENTS || spellers.stream().allMatch(String::isEmpty)) {
+            return null;
         }
-        String signature = call.path("children")
+        String parts = IntStream.range(0, spellers.size())
+                .mapToObj(at -> spellers.get(at) + "(" + (char) ('a' + at) + ")")
+                .collect(Collectors.joining(concat ? ", " : " || "));
+        return concat ? "concat(" + parts + ")" : parts;
+    }
+
+    private static String signatureOf(JsonNode call) {
+        return call.path("children")
                 .valueStream()
                 .map(Repairs::typeOf)
                 .collect(Collectors.joining(" ", text(call, "name") + " ", ""));
-        return switch (signature) {
-            case "- TIMESTAMPTZ TIMESTAMPTZ" -> "pg_elapsed(a::timestamptz, b::timestamptz)";
-            case "date_trunc TEXT TIMESTAMPTZ" -> "pg_trunc(a, b::timestamptz)";
-            case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it::decimal(19)";
+    }
+
+    /** In a plan, the macro date_bin is a CASE. */
+    private static boolean mayBinDates(JsonNode term) {
+        return term.has("case_checks") && Plans.typeOf(term).equals("DATE");
+    }
+
+    private static @Nullable String repairOfType(JsonNode term) {
+        if (!is(term, "expression_class", "BOUND_FUNCTION")) {
+            return mayBinDates(term) ? "date_bin(a, b::timestamptz, c)" : null;
+        }
+        return switch (signatureOf(term)) {
+            // A cast would drop the places that a repair of the argument gives it.
+            case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it + 0::decimal(19)";
             case "round INT4", "round INT8", "trunc INT4", "trunc INT8", "sign INT4", "sign INT8", "sign FLOAT8" ->
                 "it::double";
-            case "round FLOAT8" -> kinds.apply(call.at("/children/0")) == Doubles.Kind.FLOAT ? "pg_round(a)" : null;
-            case "+ TIMESTAMPTZ INTERVAL", "- TIMESTAMPTZ INTERVAL" ->
-                Plans.valueOf(Plans.uncast(call.at("/children/1")))
-                                .stringValue("")
-                                .matches("-?\\d+ *[a-zA-Z]+")
-                        ? null
-                        : "pg_later(a::timestamptz, " + (is(call, "name", "-") ? "-" : "") + "b::interval)";
-            case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
             case "date_trunc TEXT DATE" -> "it::timestamptz";
             case "sign NUMERIC" -> "it::decimal(1)";
             case "timezone TIMESTAMP" -> "a::timestamptz";
@@ -125,8 +166,27 @@ final class Repairs {
         };
     }
 
+    private @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds) {
+        if (text(call, "name").matches("concat|\\|\\|") && Plans.typeOf(call).equals("VARCHAR")) {
+            return repairOfJoined(call);
+        }
+        return switch (signatureOf(call)) {
+            case "- TIMESTAMPTZ TIMESTAMPTZ" -> "pg_elapsed(a::timestamptz, b::timestamptz)";
+            case "date_trunc TEXT TIMESTAMPTZ" -> "pg_trunc(a, b::timestamptz)";
+            case "round FLOAT8" -> kinds.apply(call.at("/children/0")) == Doubles.Kind.FLOAT ? "pg_round(a)" : null;
+            case "+ TIMESTAMPTZ INTERVAL", "- TIMESTAMPTZ INTERVAL" ->
+                Plans.valueOf(Plans.uncast(call.at("/children/1")))
+                                .stringValue("")
+                                .matches("-?\\d+ *[a-zA-Z]+")
+                        ? null
+                        : "pg_later(a::timestamptz, " + (is(call, "name", "-") ? "-" : "") + "b::interval)";
+            case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
+            default -> null;
+        };
+    }
+
     /** Where decimals meet that need over 38 digits together, DuckDB drops places. This is the most that such a one had, or 0. */
-    private static int placesLost(JsonNode plan, Syntax syntax) {
+    private int placesLost() {
         return Plans.within(plan)
                 .filter(term -> is(term, "expression_class", "BOUND_CAST")
                         && size(term, "width") == Literals.MAX_DIGITS

@@ -80,13 +80,14 @@ final class Sandbox implements AutoCloseable {
 
     /** A client's query in DuckDB's SQL, if it only reads. Goes by DuckDB's own parser, so no spelling can mean one thing here and another when it runs. */
     String checked(SqlText query) throws SQLException {
-        String sql = Dialect.translate(query);
-        JsonNode statements = syntax(sql).path("statements");
+        Syntax syntax = new Syntax(Dialect.translate(query), this);
+        JsonNode statements = syntax.root().path("statements");
         if (statements.size() != 1) {
             throw Database.readOnly();
         }
         Plans.within(statements).forEach(Sandbox::requireKnownTable);
-        return sql;
+        Nesting.boundIn(syntax);
+        return syntax.spell();
     }
 
     JsonNode syntax(String sql) throws SQLException {

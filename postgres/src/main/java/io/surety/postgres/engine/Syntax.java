@@ -5,8 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,28 +56,43 @@ final class Syntax {
                 .toList();
     }
 
-    /** The call or cast that a plan's term was made of, and its twins in that SELECT: a plan has what is grouped by only once. */
-    List<JsonNode> termsBehind(JsonNode term) {
-        String function = Plans.text(term, "name");
-        for (JsonNode select : Plans.within(tree)
-                .filter(node -> is(node, "type", "SELECT_NODE"))
-                .toList()
-                .reversed()) {
-            List<JsonNode> calls = function.isEmpty()
-                    ? Plans.within(select)
-                            .filter(node -> is(node, "class", "CAST"))
-                            .toList()
-                    : calls(function, select);
+    JsonNode root() {
+        return tree;
+    }
+
+    /**
+     * The call that a plan's term was made of, and then its twins in that SELECT: a plan has what is grouped by only once.
+     *
+     * @param function empty for a cast
+     */
+    List<JsonNode> termsBehind(JsonNode term, String function) {
+        for (JsonNode select :
+                Plans.within(tree).filter(Syntax::isQuery).toList().reversed()) {
+            List<JsonNode> calls = ownParts(select)
+                    .filter(node ->
+                            function.isEmpty() ? is(node, "class", "CAST") : is(node, "function_name", function))
+                    .toList();
             for (JsonNode call : calls) {
                 if (placesOf(call, select).anyMatch(term.path(PLACE)::equals)) {
-                    JsonNode meaning = meaningOf(call);
-                    return calls.stream()
-                            .filter(other -> meaningOf(other).equals(meaning))
+                    return Stream.concat(Stream.of(call), calls.stream().filter(other -> areTwins(call, other)))
                             .toList();
                 }
             }
         }
         return List.of();
+    }
+
+    private static boolean isQuery(JsonNode node) {
+        return node.has("modifiers");
+    }
+
+    /** Leaves out its subqueries, where a name may be another column's. */
+    private static Stream<JsonNode> ownParts(JsonNode node) {
+        List<JsonNode> parts = new ArrayList<>(List.of(node));
+        for (int at = 0; at < parts.size(); at++) {
+            parts.get(at).valueStream().filter(part -> !isQuery(part)).forEach(parts::add);
+        }
+        return parts.stream();
     }
 
     /** A plan gives a call the place of whatever stood for it: a cast that does nothing, its alias, or its number in GROUP BY. */
@@ -95,18 +111,33 @@ final class Syntax {
                         .flatMap(cast -> placesOf(cast, select)));
     }
 
-    private static JsonNode meaningOf(JsonNode term) {
-        JsonNode copy = term.deepCopy();
-        Plans.within(copy)
-                .filter(JsonNode::isObject)
-                .forEach(node -> ((ObjectNode) node).remove(List.of(PLACE, "alias")));
-        // A column is the same with its table's name and without.
-        for (JsonNode column : copy.findParents("column_names")) {
-            JsonNode names = column.path("column_names");
-            ((ObjectNode) column)
-                    .put("column_names", names.path(names.size() - 1).asString().toLowerCase(Locale.ROOT));
+    private static boolean areTwins(JsonNode one, JsonNode other) {
+        if (one.has("column_names") && other.has("column_names")) {
+            // Either may leave out its table's name.
+            JsonNode names = one.path("column_names");
+            JsonNode others = other.path("column_names");
+            return IntStream.rangeClosed(1, Math.min(names.size(), others.size()))
+                    .allMatch(back -> names.path(names.size() - back)
+                            .asString()
+                            .equalsIgnoreCase(others.path(others.size() - back).asString()));
+        } else if (one.isEmpty() || one.size() != other.size()) {
+            return one.equals(other);
+        } else if (one.isArray()) {
+            return IntStream.range(0, one.size()).allMatch(at -> areTwins(one.path(at), other.path(at)));
         }
-        return copy;
+        for (String field : one.propertyNames()) {
+            if (!field.equals(PLACE) && !field.equals("alias") && !areTwins(one.path(field), other.path(field))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Has a term read one of its parts as a lambda's parameter. */
+    void computeOnce(JsonNode part, JsonNode term, String parameter) throws SQLException {
+        JsonNode value = part.deepCopy();
+        replace(part, parameter);
+        replace(term, "list_transform([a], lambda " + parameter + ": it)[1]", List.of(value));
     }
 
     /** Puts some SQL in a term's place. There {@code it} is that term, and {@code a} and {@code b} are its first arguments. */
@@ -125,7 +156,7 @@ final class Syntax {
         String alias = Plans.text(node, "alias");
         node.put("alias", "");
         Plans.within(made)
-                .filter(part -> is(part, "class", "COLUMN_REF"))
+                .filter(part -> part.at("/column_names/0").asString("").matches("it|[a-z]"))
                 .toList()
                 .forEach(part -> {
                     String name = part.at("/column_names/0").asString();
@@ -143,11 +174,7 @@ final class Syntax {
     /** Inner ones first. A client's query is run as a subquery, and is not among them. */
     List<JsonNode> subqueries() {
         JsonNode clients = tree.at("/statements/0/node/from_table/subquery/node");
-        return Plans.within(clients)
-                .skip(1)
-                .filter(node -> node.has("modifiers"))
-                .toList()
-                .reversed();
+        return Plans.within(clients).skip(1).filter(Syntax::isQuery).toList().reversed();
     }
 
     /** Puts a query that selects from another in that one's place. */
@@ -181,7 +208,8 @@ final class Syntax {
                 .toList()) {
             JsonNode type = constant.at("/value/type");
             if (is(type, "id", "DOUBLE")) {
-                replace(constant, "it::double");
+                // So spelt, hasCast does not take it for the client's.
+                replace(constant, "try_cast(it as double)");
             } else if (is(type, "id", "DECIMAL") && type.at("/type_info/scale").asInt(0) == 0) {
                 replace(constant, "it::decimal(" + type.at("/type_info/width").asInt() + ", 0)");
             }

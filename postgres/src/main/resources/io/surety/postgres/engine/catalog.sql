@@ -1,5 +1,6 @@
 -- As much of PostgreSQL's catalog as its clients need to list tasks and columns.
 -- Catalog.java defines pg_task_columns, pg_known_types, pg_settings and current_setting.
+-- A macro that repeats an argument, and can be nested, must be listed in Nesting.java.
 
 CREATE TYPE name AS text;
 CREATE TYPE regclass AS text;
@@ -94,8 +95,9 @@ CREATE MACRO array_upper(items, dimension) AS if(dimension = 1, nullif(len(items
 CREATE MACRO pg_bin(width, moment, origin) AS moment - ((moment - origin) % width + width) % width;
 CREATE MACRO pg_time_like(sample, micros) AS
   if(typeof(sample) = 'TIMESTAMP', cast_to_type(make_timestamp(micros), sample), cast_to_type(make_timestamptz(micros), sample));
-CREATE MACRO date_bin(width, moment, origin) AS
-  pg_time_like(moment, pg_bin(epoch_us(width::interval), epoch_us(moment), epoch_us(cast_to_type(origin, moment))));
+CREATE MACRO pg_bin_like(sample, width, moment, origin) AS
+  pg_time_like(sample, pg_bin(epoch_us(width::interval), epoch_us(cast_to_type(moment, sample)), epoch_us(cast_to_type(origin, sample))));
+CREATE MACRO date_bin(width, moment, origin) AS pg_bin_like(coalesce(moment, origin), width, moment, origin);
 
 -- These hide DuckDB's own, which would silently answer otherwise than PostgreSQL. Its parser turns operators into them.
 CREATE MACRO pg_divisor(b) AS CASE WHEN b::double = 0 THEN error('division by zero') ELSE b END;
@@ -124,12 +126,10 @@ CREATE MACRO pg_trunc(part, moment) AS CASE
 CREATE MACRO pg_months(span) AS to_months(12 * year(span) + month(span));
 CREATE MACRO pg_later(moment, span) AS moment + pg_months(span) + to_days(day(span)) + (span - pg_months(span) - to_days(day(span)));
 CREATE MACRO pg_round(x) AS if(abs(x - trunc(x)) = 0.5, 2 * round(x / 2), round(x));
-CREATE MACRO pg_text(x) AS CASE
-  WHEN typeof(x) IN ('FLOAT', 'DOUBLE') THEN regexp_replace(x::text, '\.0$', '')
-  WHEN typeof(x) = 'INTERVAL' THEN regexp_replace(
-    regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\0s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g')
-  ELSE x::text END;
-CREATE MACRO pg_output(x) AS if(typeof(x) = 'BOOLEAN', left(x::text, 1), pg_text(x));
+CREATE MACRO pg_float_text(x) AS regexp_replace(x::text, '\.0$', '');
+CREATE MACRO pg_interval_text(x) AS regexp_replace(
+  regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\0s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g');
+CREATE MACRO pg_boolean_text(x) AS left(x::text, 1);
 
 -- For Picks.java and Trials.java. The lambda keeps a subquery from running twice.
 CREATE MACRO pg_seconds(given) AS CASE
