@@ -10,6 +10,7 @@ import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,11 @@ final class Conversion {
                     + " delete a key, the field that is extracted must be there, and null");
         } else if (own != null && form.stages().takesKeyFromValue()) {
             requireFit(
-                    own, stream.keyColumns().stream().map(stream.columns()::get).toList(), form.stages(), stream);
+                    own,
+                    null,
+                    stream.keyColumns().stream().map(stream.columns()::get).toList(),
+                    form.stages(),
+                    stream);
         }
         return null;
     }
@@ -64,7 +69,7 @@ final class Conversion {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }
-        requireFit(own, stream.columns(), stages, stream);
+        requireFit(own, text.bytes(), stream.columns(), stages, stream);
         return text;
     }
 
@@ -86,30 +91,35 @@ final class Conversion {
                 : value instanceof String text && text.equals(new String(bytes, UTF_8));
     }
 
-    private static void requireFit(OwnJson own, List<Column> columns, Stages stages, StreamSchema stream) {
-        for (OwnJson.Misfit misfit : own.misfits()) {
-            if (columns.stream().anyMatch(column -> mayHarm(misfit, column, stages, stream))) {
-                throw refusal(
-                        "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
-                                .formatted(misfit.sent(), misfit.field(), misfit.made()));
+    /** A misfit in a field that the stream ignores does no harm. */
+    private static void requireFit(
+            OwnJson own, byte @Nullable [] result, List<Column> columns, Stages stages, StreamSchema stream) {
+        List<OwnJson.Value> misfits = own.misfits();
+        if (misfits.isEmpty()) {
+            return;
+        }
+        Origins origins = new Origins(own, result, stages);
+        for (Column column : columns) {
+            Predicate<OwnJson.Value> origin = origins.of(column.name());
+            for (OwnJson.Value misfit : misfits) {
+                if (origin.test(misfit) && wouldHarm(misfit, column, stream)) {
+                    throw refusal(
+                            "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
+                                    .formatted(misfit.sent(), misfit.place().field(), misfit.made()));
+                }
             }
         }
     }
 
-    /** A misfit in a field that the stream ignores does no harm. Nor does the loss of digits that the column would drop. */
-    private static boolean mayHarm(OwnJson.Misfit misfit, Column column, Stages stages, StreamSchema stream) {
-        boolean named = misfit.field().isEmpty()
-                || stages.sourcesOf(column.name()).contains(misfit.field().strip());
+    /** The loss of digits that the column would drop does no harm. */
+    private static boolean wouldHarm(OwnJson.Value misfit, Column column, StreamSchema stream) {
         BigDecimal rounding = misfit.rounding();
-        if (rounding == null) {
-            return named || stages.foreign();
-        }
         double resolution = switch (column.type().kind()) {
             case VARCHAR -> 0;
             case TIMESTAMP -> 1e6 / stream.timeUnitNanos();
             default -> Math.pow(10, -column.type().scale());
         };
-        return named && rounding.doubleValue() >= resolution / 2;
+        return rounding == null || rounding.doubleValue() >= resolution / 2;
     }
 
     private static SuretyException refusal(String reason) {

@@ -65,13 +65,7 @@ final class Delivery {
     /** The letters that have been started, and are not known to be written. */
     private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
-    Delivery(
-            Collection<SinkRecord> given,
-            StreamSchema schema,
-            RecordText.Form form,
-            TableOrder order,
-            Offsets offsets,
-            Sender sender) {
+    Delivery(Collection<SinkRecord> given, StreamSchema schema, RecordText.Form form, Offsets offsets, Sender sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
@@ -85,15 +79,10 @@ final class Delivery {
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
             } else {
-                read(index, form, order, messages);
+                read(index, form, messages);
             }
         }
         verdicts = send();
-    }
-
-    /** Reads records that were finished earlier, only so that the order knows them. */
-    static void rehearse(List<SinkRecord> finished, StreamSchema table, RecordText.Form form, TableOrder order) {
-        var _ = new Delivery(finished, table, form, order, new Offsets(null), Sender.NOWHERE);
     }
 
     static TopicPartition partitionOf(SinkRecord record) {
@@ -256,7 +245,7 @@ final class Delivery {
         return next;
     }
 
-    private void read(int index, RecordText.Form form, TableOrder order, Messages messages) {
+    private void read(int index, RecordText.Form form, Messages messages) {
         try {
             Defaults defaults = new Defaults(records.get(index), form.stages());
             Object value = records.get(index).value();
@@ -294,9 +283,6 @@ final class Delivery {
                             "column " + garbled
                                     + ": has U+FFFD, which the converter may have put for bytes that are not text: use ByteArrayConverter");
                     continue;
-                }
-                if (readings.schema().ofTable()) {
-                    order.date(records.get(index), chunk.readings(), reading);
                 }
                 recordOf[readings.size()] = index;
                 rowOf[readings.size()] = chunk.rowOfReading()[reading];

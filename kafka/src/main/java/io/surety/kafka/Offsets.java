@@ -2,7 +2,6 @@ package io.surety.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,13 +30,11 @@ final class Offsets {
     /** The most records to a note. */
     static final int MAX_NOTED = FutureNote.SPAN;
 
-    static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final @Nullable Consumer<?, ?> consumer;
     private final Map<TopicPartition, Long> finished = new HashMap<>();
     private final Map<TopicPartition, NavigableSet<Long>> noted = new HashMap<>();
-    /** Those with a note of an earlier task's, and no fresh record yet. During a {@link RunUp}, Connect would drop the note. */
-    private final Set<TopicPartition> adopted = new HashSet<>();
 
     /** Whether the last commit failed, or had to leave out a deleted topic. */
     private boolean topicsInDoubt;
@@ -81,7 +78,6 @@ final class Offsets {
         if (committed != null && !offsets.isEmpty()) {
             // Connect would otherwise commit this offset again, without its note.
             finished.put(partition, committed.offset());
-            adopted.add(partition);
         }
     }
 
@@ -133,10 +129,7 @@ final class Offsets {
     Map<TopicPartition, OffsetAndMetadata> offer(Set<TopicPartition> partitions) {
         if (consumer != null) {
             Set<TopicPartition> live = new HashSet<>(partitions);
-            if (!dropDeleted(consumer, live)
-                    || live.size() < partitions.size()
-                    || isRebalancing()
-                    || !Collections.disjoint(adopted, live)) {
+            if (!dropDeleted(consumer, live) || live.size() < partitions.size() || isRebalancing()) {
                 var _ = commit(consumer, live);
                 return Map.of();
             }
@@ -178,7 +171,6 @@ final class Offsets {
     /** A partition is read from its committed offset, and {@link Intake} keeps no record from before it was assigned. */
     void begin(TopicPartition partition, long offset) {
         finished.putIfAbsent(partition, offset);
-        adopted.remove(partition);
     }
 
     void finish(TopicPartition partition, long end) {
@@ -201,14 +193,13 @@ final class Offsets {
     void revoke(Collection<TopicPartition> partitions) {
         finished.keySet().removeAll(partitions);
         noted.keySet().removeAll(partitions);
-        adopted.removeAll(partitions);
     }
 
     private NavigableSet<Long> notesOf(TopicPartition partition) {
         return noted.computeIfAbsent(partition, _ -> new TreeSet<>());
     }
 
-    static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
+    private static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
         try {
             call.run();
             return true;

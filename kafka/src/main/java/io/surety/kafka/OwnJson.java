@@ -5,6 +5,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -26,8 +27,23 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    /** A value that does not fit the type that the converter gives it, and what that makes of it. */
-    record Misfit(String field, JsonNode sent, @Nullable Object made) {
+    /**
+     * A field, and those around it.
+     *
+     * @param field empty for the whole value
+     */
+    record Place(String field, @Nullable Place outer) {
+        boolean allFieldsAre(Predicate<String> fitting) {
+            return fitting.test(field) && (outer == null || outer.allFieldsAre(fitting));
+        }
+    }
+
+    /** A single value, and what the converter makes of it. */
+    record Value(Place place, JsonNode sent, @Nullable Object made) {
+        String madeText() {
+            return made instanceof JsonNode node && node.isString() ? node.asString() : String.valueOf(made);
+        }
+
         /** How far off it is, if it was only rounded to a float or double. */
         @Nullable
         BigDecimal rounding() {
@@ -101,14 +117,16 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
         return leaves().stream().anyMatch(leaf -> !isPresent(leaf.value) && leaf.schema.hasNonNull("default"));
     }
 
-    List<Misfit> misfits() {
-        List<Misfit> misfits = new ArrayList<>();
-        for (Leaf leaf : leaves()) {
-            if (isPresent(leaf.value) && !leaf.survives()) {
-                misfits.add(new Misfit(leaf.field, leaf.value, leaf.converted()));
-            }
-        }
-        return misfits;
+    /** Those that do not fit the type that the converter gives them. */
+    List<Value> misfits() {
+        return leaves().stream()
+                .filter(leaf -> isPresent(leaf.value) && !leaf.survives())
+                .map(Leaf::toValue)
+                .toList();
+    }
+
+    List<Value> values() {
+        return leaves().stream().map(Leaf::toValue).toList();
     }
 
     static boolean isPresent(JsonNode value) {
@@ -117,27 +135,31 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
 
     private List<Leaf> leaves() {
         List<Leaf> leaves = new ArrayList<>();
-        collect("", schema, payload, leaves);
+        collect(new Place("", null), schema, payload, leaves);
         return leaves;
     }
 
-    private static void collect(String field, JsonNode schema, JsonNode value, List<Leaf> leaves) {
+    private static void collect(Place place, JsonNode schema, JsonNode value, List<Leaf> leaves) {
         JsonNode each = schema.has("items") ? schema.path("items") : schema.path("values");
         if (value.isContainer() && schema.has("fields")) {
             for (JsonNode inner : schema.path("fields")) {
                 String name = inner.path("field").asString("");
-                collect(name, inner, value.path(name), leaves);
+                collect(new Place(name, place), inner, value.path(name), leaves);
             }
         } else if (!value.isContainer() || (schema.has("type") && each.isMissingNode())) {
-            leaves.add(new Leaf(field, schema, value));
+            leaves.add(new Leaf(place, schema, value));
         } else if (value.isArray()) {
-            value.forEach(item -> collect(field, each, item, leaves));
+            value.forEach(item -> collect(place, each, item, leaves));
         } else {
-            value.forEachEntry((name, item) -> collect(name, each, item, leaves));
+            value.forEachEntry((name, item) -> collect(new Place(name, place), each, item, leaves));
         }
     }
 
-    private record Leaf(String field, JsonNode schema, JsonNode value) {
+    private record Leaf(Place place, JsonNode schema, JsonNode value) {
+        Value toValue() {
+            return new Value(place, value, isPresent(value) ? converted() : null);
+        }
+
         /** The converter casts, and takes a value of another kind for 0, false or null. */
         @Nullable
         Object converted() {

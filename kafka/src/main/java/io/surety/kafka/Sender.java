@@ -8,11 +8,9 @@ import java.util.function.BooleanSupplier;
 
 /** What a delivery needs of a {@link LeasedWriter}. */
 interface Sender {
-    Sender NOWHERE = _ -> new CompletableFuture<>();
-
     CompletableFuture<Verdicts> send(ReadingBatch readings);
 
-    default void renewIf(BooleanSupplier stillMine) {}
+    void renewIf(BooleanSupplier stillMine);
 
     static Sender of(LeasedWriter leased) {
         return new Sender() {

@@ -4,7 +4,6 @@ import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.LeasedWriter;
 import io.surety.client.SuretyClient;
-import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,10 +30,8 @@ public final class SuretySinkTask extends SinkTask {
 
     private static final long REVISIT_MS = 100;
 
-    private record Started(
-            Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, RunUp runUp, Backlog backlog) {}
+    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, Backlog backlog) {}
 
-    private final TableOrder order = new TableOrder();
     private @Nullable Started started;
     private @Nullable SuretyClient client;
     private @Nullable LeasedWriter writer;
@@ -54,15 +51,13 @@ public final class SuretySinkTask extends SinkTask {
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
         Settings settings = new Settings(Settings.ofSink(), Parsing.withConverters(given, reporter));
-        Consumer<?, ?> consumer = consumerOf(context);
-        Offsets offsets = new Offsets(consumer);
+        Offsets offsets = new Offsets(consumerOf(context));
         LetterDates.renewIn(reporter);
         started = new Started(
                 settings,
                 settings.cluster(),
                 offsets,
                 new Intake(context),
-                new RunUp(consumer),
                 new Backlog(
                         new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
                         offsets,
@@ -102,17 +97,14 @@ public final class SuretySinkTask extends SinkTask {
             throw new RetriableException("waiting for earlier readings' verdicts, or for a manual clock to be set");
         }
         List<SinkRecord> records = task.intake().take();
-        StreamSchema schema = writer.writer().schema();
-        if (schema.ofTable()) {
-            // A change can be dated by one that was itself dated by an earlier.
-            RunUp.Sorted sorted = task.runUp().sort(records, 2 * TableOrder.reachMs(schema));
-            Delivery.rehearse(sorted.finished(), schema, task.settings().form(), order);
-            records = sorted.fresh();
-        }
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
-                            records, schema, task.settings().form(), order, task.offsets(), Sender.of(writer)));
+                            records,
+                            writer.writer().schema(),
+                            task.settings().form(),
+                            task.offsets(),
+                            Sender.of(writer)));
         }
     }
 
@@ -133,8 +125,6 @@ public final class SuretySinkTask extends SinkTask {
     public void close(Collection<TopicPartition> partitions) {
         Started task = Objects.requireNonNull(started);
         task.intake().revoke(partitions);
-        task.runUp().revoke(partitions);
-        order.revoke(partitions);
         task.backlog().revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
     }
 
@@ -147,9 +137,8 @@ public final class SuretySinkTask extends SinkTask {
 
     /** Connect's API neither gives back an offset's metadata nor says when a commit is done. */
     private static @Nullable Consumer<?, ?> consumerOf(SinkTaskContext context) {
-        return Internals.orWarn(
-                "a reading that is refused as future can still count after a crash, and a tombstone lose its place",
-                () -> (Consumer<?, ?>) Internals.fieldOf(context, "consumer"));
+        return Internals.orWarn("a reading that is refused as future can still count after a crash", () ->
+                (Consumer<?, ?>) Internals.fieldOf(context, "consumer"));
     }
 
     private LeasedWriter connect(Started task) {

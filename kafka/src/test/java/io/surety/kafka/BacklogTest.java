@@ -149,8 +149,7 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(
-                records, schema, new RecordText.Form(format, JSON.stages()), new TableOrder(), offsets, sender));
+        backlog.add(new Delivery(records, schema, new RecordText.Form(format, JSON.stages()), offsets, sender));
     }
 
     private void revoke(TopicPartition partition) {
@@ -434,7 +433,7 @@ class BacklogTest {
         put(GOOD);
         judgeLast(Verdict.LATE);
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 0);
-        backlog.add(new Delivery(List.of(other), schema, JSON, new TableOrder(), offsets, sender));
+        backlog.add(new Delivery(List.of(other), schema, JSON, offsets, sender));
         judgeLast(Verdict.FUTURE);
         assertThat(committed()).isZero();
         assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(0, "future 0")));
@@ -445,7 +444,7 @@ class BacklogTest {
     void aSharedNoteLeavesOutRecordsFromBeforeAPartitionCameBack() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 7);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, JSON, new TableOrder(), offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
         judgeLast(Verdict.FUTURE, Verdict.FUTURE);
         commitFailure = new CommitFailedException();
         committed();
@@ -504,7 +503,7 @@ class BacklogTest {
     void itsOtherPartitionsRecordsAreSentAgainInOrder() {
         SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD.replace("7", "8"), 0);
         SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
-        backlog.add(new Delivery(List.of(other, own), schema, JSON, new TableOrder(), offsets, sender));
+        backlog.add(new Delivery(List.of(other, own), schema, JSON, offsets, sender));
         put(GOOD, GOOD);
 
         revoke(new TopicPartition("readings", 1));
@@ -682,12 +681,7 @@ class BacklogTest {
         }
 
         backlog.add(new Delivery(
-                records,
-                schema,
-                new RecordText.Form(TextReader.Format.CSV, JSON.stages()),
-                new TableOrder(),
-                offsets,
-                sender));
+                records, schema, new RecordText.Form(TextReader.Format.CSV, JSON.stages()), offsets, sender));
 
         ReadingBatch batch = batches.getLast();
         assertThat(batch.size()).isEqualTo(6);
@@ -731,12 +725,7 @@ class BacklogTest {
         records.add(new SinkRecord(
                 "readings", 0, null, null, null, Map.of("ts", 2, "home", 1, "load", 1, "volts", 0), read++));
         backlog.add(new Delivery(
-                records,
-                schema,
-                new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())),
-                new TableOrder(),
-                offsets,
-                sender));
+                records, schema, new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())), offsets, sender));
 
         ReadingBatch batch = batches.getLast();
         assertThat(Arrays.copyOf(batch.longs(3), batch.size())).containsExactly(NullCodes.NULL, 0);

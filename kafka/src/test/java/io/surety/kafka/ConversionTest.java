@@ -29,6 +29,7 @@ import org.apache.kafka.connect.transforms.ReplaceField;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.apache.kafka.connect.transforms.ValueToKey;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records that have been through Connect's own JsonConverter and transforms. */
 class ConversionTest {
@@ -274,6 +275,55 @@ class ConversionTest {
         Sink sink = new Sink(STREAM, json("transforms", "t", "transforms.t.type", "RegexRouter"))
                 .put(parsed(null, ROW.replace("5", "5,'sim':89490200001234567890")));
         assertThat(sink.saved).containsExactly("a@1000=5");
+    }
+
+    @Test
+    void aNestedFieldIsIgnoredThoughItHasAColumnsName() {
+        String row = ROW.replace("5", "5,'o':{'dev':2.10,'load':18446744073709551621}");
+        assertThat(saved(UNWRAP, null, "{'old':{'load':18446744073709551621},'data':" + row + "}"))
+                .containsExactly("a@1000=5");
+    }
+
+    @Test
+    void anotherMakersTransformRefusesNoRecordForAnIgnoredField() {
+        for (String ignored : List.of(
+                "'iccid':89490200001234567890",
+                "'wraps_to_5':18446744073709551621",
+                "'o':{'dev':2.10,'load':18446744073709551615}")) {
+            String row = ROW.replace("5", "5," + ignored);
+            assertThat(afterAnotherMakers(row, row).saved).as(row).containsExactly("a@1000=5");
+            assertThat(afterAnotherMakers("{'after':" + row.replace("'ts':1,", "") + "}", row).saved)
+                    .as("%s, unwrapped and given a time", row)
+                    .containsExactly("a@1000=5");
+        }
+    }
+
+    @Test
+    void aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt() {
+        for (String load : List.of(
+                "'load':18446744073709551621",
+                "'w':18446744073709551621",
+                "'load':18446744073709556616",
+                "'load':5,'after':{'load':18446744073709551621}")) {
+            Sink sink = afterAnotherMakers(ROW.replace("'load':5", load), ROW);
+            assertThat(sink.saved).as(load).isEmpty();
+            assertThat(sink.letters).singleElement().asString().contains("the converter reads");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "neither its name nor its value tells it from an ignored field",
+            withExceptions = AssertionError.class)
+    void aWrappedNumberIsRefusedThoughAnotherMakersTransformRenamesAndChangesIt() {
+        assertThat(afterAnotherMakers("{'ts':1,'dev':'a','mw':18446744073709556616}", ROW).saved)
+                .isEmpty();
+    }
+
+    private static Sink afterAnotherMakers(String sent, String result) {
+        Map<String, String> settings = json("transforms", "t", "transforms.t.type", "com.example.Reshape");
+        return new Sink(STREAM, settings)
+                .put(Sink.record(null, bytes(sent), SchemaAndValue.NULL, convert(settings, "value", result), 2000));
     }
 
     @Test

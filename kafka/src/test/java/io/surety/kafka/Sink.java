@@ -24,7 +24,6 @@ final class Sink implements Sender {
     final List<String> letters = new ArrayList<>();
     private final StreamSchema schema;
     private final RecordText.Form form;
-    private final TableOrder order = new TableOrder();
     private final Offsets offsets = new Offsets(null);
 
     Sink(StreamSchema schema, Map<String, String> settings) {
@@ -52,7 +51,7 @@ final class Sink implements Sender {
     }
 
     Sink put(SinkRecord... records) {
-        new Delivery(List.of(records), schema, form, order, offsets, this)
+        new Delivery(List.of(records), schema, form, offsets, this)
                 .report(new DeadLetters(
                         (_, reason) -> {
                             letters.add(reason.getMessage());

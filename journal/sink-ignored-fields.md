@@ -1,0 +1,20 @@
+# The sink refused good readings for a field that the stream ignores
+
+An independent test of [the fix for wrapped numbers](sink-converted-values.md) sent records that 0.3.0 saves, and got dead letters. One had an unused 20-digit `iccid` under a transform that was named by its alias. Another had `"o":{"dev":2.10}` beside the column `dev`, under Connect's `ReplaceField`.
+
+**Causes.** Under another maker's transform, which an alias passed for, every value that the converter had cast counted. Under Connect's own, only the innermost name was compared.
+
+**Fix.** Aliases are known. `Origins` says which values may have reached a column. Under Connect's transforms, every field on the way to the value must be named by the column or by their settings.
+
+| option for another maker's transform | verdict |
+| --- | --- |
+| Any cast value counts | The fault. |
+| Only one with the column's name | Saves a wrapped number that was renamed, and refuses the nested namesake. |
+| Refuse unless each column has the value of its namesake | Refuses the `iccid` as soon as the transform adds or converts a time. |
+| **Trace each column's value to a field with its name and that value or, if there is none, to any with either** | Chosen. |
+
+**What is left.** `{"mw": 2^64 + 5000}` that becomes `{"load": 5}` may be a wrapped number that was scaled, or an ignored one beside a constant. The sink sees the same in both. It saves the reading, as 0.3.0 does, since the manual allows ignored fields. In the other direction, a column that such a transform renamed or changed is refused if an ignored cast value has its name, or was cast to just its value.
+
+**Cost.** A record with a cast value is parsed once more under another maker's transform; not measured.
+
+**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side, and `...RenamesAndChangesIt` is expected to fail.

@@ -1,0 +1,47 @@
+package io.surety.kafka;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a record's own values its transforms may have brought to a column. */
+final class Origins {
+    private final Stages stages;
+    private final List<OwnJson.Value> before;
+
+    /** Null unless another maker's transform left JSON. */
+    private final @Nullable List<OwnJson.Value> after;
+
+    /** @param result what the transforms made of it, if anything */
+    Origins(OwnJson own, byte @Nullable [] result, Stages stages) {
+        OwnJson made = stages.foreign() ? OwnJson.of(result, Parsing.PLAIN) : null;
+        this.stages = stages;
+        this.before = own.values();
+        this.after = made == null || made.hasMore() ? null : made.values();
+    }
+
+    Predicate<OwnJson.Value> of(String column) {
+        Set<String> names = stages.sourcesOf(column);
+        Predicate<String> leadsThere = name -> name.isEmpty() || names.contains(name) || names.contains(name.strip());
+        Predicate<OwnJson.Value> placed = value -> value.place().allFieldsAre(leadsThere);
+        Predicate<OwnJson.Value> named = value -> leadsThere.test(value.place().field());
+        if (after == null) {
+            return stages.foreign() ? named : placed;
+        }
+        // No setting says what another maker's transform moves. So a column's value is traced to a field with its name
+        // and that value or, if there is none, to any with either.
+        Set<String> held = textsOf(after, placed);
+        Set<String> untraced = new HashSet<>(held);
+        untraced.removeAll(textsOf(before, named));
+        return value -> named.test(value)
+                ? held.contains(value.madeText()) || !untraced.isEmpty()
+                : untraced.contains(value.madeText());
+    }
+
+    private static Set<String> textsOf(List<OwnJson.Value> values, Predicate<OwnJson.Value> chosen) {
+        return values.stream().filter(chosen).map(OwnJson.Value::madeText).collect(Collectors.toSet());
+    }
+}
