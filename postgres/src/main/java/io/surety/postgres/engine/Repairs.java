@@ -41,10 +41,10 @@ final class Repairs {
         List<Operator> steps = new Operator(plan.path(0), null, _ -> OptionalLong.empty(), Evidence.NONE)
                 .steps()
                 .toList();
-        Set<JsonNode> planned = steps.stream()
+        Set<String> planned = steps.stream()
                 .flatMap(Operator::terms)
                 .filter(term -> is(term, "expression_class", "BOUND_FUNCTION"))
-                .map(term -> term.path(Syntax.PLACE))
+                .map(term -> text(term, "name") + term.path(Syntax.PLACE))
                 .collect(Collectors.toSet());
         steps.forEach(step -> step.terms().forEach(term -> {
             String repair = choice.apply(term, step);
@@ -53,7 +53,9 @@ final class Repairs {
                 // A twin that is in the plan itself goes by its own types.
                 Stream.concat(
                                 twins.stream().limit(1),
-                                twins.stream().filter(twin -> !planned.contains(twin.path(Syntax.PLACE))))
+                                twins.stream()
+                                        .filter(twin -> !planned.contains(
+                                                text(twin, "function_name") + twin.path(Syntax.PLACE))))
                         .forEach(written -> repairs.put(written, repair));
             }
         }));
