@@ -13,8 +13,8 @@ An independent test of [the fix for wrapped numbers](sink-converted-values.md) s
 | Refuse unless each column has the value of its namesake | Refuses the `iccid` as soon as the transform adds or converts a time. |
 | **Trace each column's value to a field with its name and that value or, if there is none, to any with either** | Chosen. |
 
-**What is left.** `{"mw": 2^64 + 5000}` that becomes `{"load": 5}` may be a wrapped number that was scaled, or an ignored one beside a constant. The sink sees the same in both. It saves the reading, as 0.3.0 does, since the manual allows ignored fields. In the other direction, a column that such a transform renamed or changed is refused if an ignored cast value has its name, or was cast to just its value.
+**What is left.** `{"mw": 2^64 + 5000}` that becomes `{"load": 5}` may be a wrapped number that was scaled, or an ignored one beside a constant. The sink sees the same in both. It saves the reading, as 0.3.0 does, since the manual allows ignored fields. In the other direction, a column that such a transform renamed or changed is refused if an ignored cast value has its name, or was cast to just its value. `{"w": 5, "sim": 2^64 + 5}` becomes `{"load": 5}` whichever of the two is renamed. 0.3.0 saves that, rightly in one case and wrongly in the other.
 
 **Cost.** A record with a cast value is parsed once more under another maker's transform; not measured.
 
-**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side, and `...RenamesAndChangesIt` is expected to fail.
+**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side. `...RenamesAndChangesIt` and `anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing` are expected to fail.

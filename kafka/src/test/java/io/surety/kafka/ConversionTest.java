@@ -320,6 +320,13 @@ class ConversionTest {
                 .isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "either field may have been renamed to the column", withExceptions = AssertionError.class)
+    void anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing() {
+        assertThat(afterAnotherMakers("{'ts':1,'dev':'a','w':5,'sim':18446744073709551621}", ROW).saved)
+                .containsExactly("a@1000=5");
+    }
+
     private static Sink afterAnotherMakers(String sent, String result) {
         Map<String, String> settings = json("transforms", "t", "transforms.t.type", "com.example.Reshape");
         return new Sink(STREAM, settings)
