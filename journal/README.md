@@ -548,4 +548,6 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Webhooks and sources crawled through empty and failed results (B83)](webhook-leaps.md)
 - [The new HTTP client refused replies that the old one took](webhook-odd-replies.md)
 - [Open bugs where two histories look alike, and some where they do not](what-disks-cannot-tell.md)
+- [Repairs that broke queries which 0.3.0 answered](repairs-that-broke-queries.md)
+- [The sink refused good readings for a field that the stream ignores](sink-ignored-fields.md)
 - [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)

@@ -14,20 +14,38 @@
 
 The median of CPU is 4% higher, but the ranges overlap. The true hour and 24 faults were not run.
 
-## Kept in the history, but not in the product
+## The fixes made bugs of their own
 
-| commit | what it has | why it was left out |
+Each batch of fixes went to independent tests that read the change and ran the same case on 0.3.0. CI had passed on the first batch.
+
+| batch | distinct finds | of which 0.3.0 did not have |
 | --- | --- | --- |
-| `74d6ee5d` | The rest of B44, most of B45, B80, B81 and B91, a comparison with a real PostgreSQL, and the SQL port's manual and journal entries | `AgreementTest` has never passed whole. |
-| `ef01ab20`, `a0692c13` | The writer's hidden failure, subscribers' missed removals and `generate`; marked tests of B72, B90, `--step` and derived streams' lateness | It has not been linted, or run with the other fixes. |
-| `29af7c5a` | Parts of B36 and B83, and marked tests of B36 and B85 | It has never been compiled whole. |
+| `e980b467` | 21 | 11 |
+| `83394cc9` and `14a8adf7` | 15 | 12 |
 
-## Checks to put back
+Nearly all of those came from a fix that guessed: [which converter had read a record](sink-guessed-its-converter.md), [when a tombstone was meant](tombstone-order.md), [which expression a repair belongs to](repairs-that-broke-queries.md), [whether keys had left](losses-of-a-whole-fleet.md). Each had a test of its own bug, and none of what the release did right beside it. Running the old release on the same inputs was the cheapest way to find them. The repairs of the second batch's finds have had no such test yet.
 
-A second reader judged two tests loosened: the lower bound of coverage in `OutageLabels`, and `RemovalAfterAMissedMoveTest`, which reads three results where it read five.
+`74d6ee5d`, `ef01ab20`, `a0692c13` and `29af7c5a` are early forms of fixes that are now in the product.
+
+## Checks that are not as they were
+
+Second readers found no test that hides a loss, but these cover less than in 0.3.0, or than when they were first marked:
+
+| check | how |
+| --- | --- |
+| `OutageLabels` | Its lower bound of coverage differs where a new home is withheld. [The old one demands an overstatement there](coverage-of-homes-with-no-rows.md). |
+| `ShortSeconds`, the model of holds | It follows the product's wider margin for chance dips, so it demands fewer holds by count. |
+| `ComposedLabelsTest` | A gap may last 10 s longer, since it now reaches `ahead` further. |
+| `MqttSessionsTest` | A clean client is served while sessions are down only if no mapping has arrival times. |
+| `RemovalBesideAStaleNodeTest` | It allows conditional notices of loss, where it allowed none. |
+| `RetainedGraphsTest.aNewJoinSkipsNoWindow` | It gained live readings when it lost its mark. |
+
+[Four older checks of holds](holds-that-guess.md) are still loose, and so is the audit's check of stragglers.
 
 ## Leads
 
-- A fleet that came on over 20 s once lost 540 of 900 readings of a spreading outage. `Turnover` may forgive too many keys.
 - Seven starved nodes with TLS were not whole 90 s after a stop of all, and refused some rows as `late` within `outage.lateness`.
-- By reading, the sink's `OwnJson` refuses a double of 17 digits under a schema.
+- A recorded history had one row of a backlog refused as `late` just after a SIGTERM.
+- Going live records the whole gap after the history as `delayed`.
+- A task's own column called `window_time` or `window_end` is replaced for its readers.
+- Under load, the sink wrote 6 of 100,000 dead letters twice.
