@@ -117,7 +117,7 @@ public interface Gateway {
     /** Notes that a sender was turned away with readings that nobody has read. Under {@code outage} no slide closes for a while. */
     CompletableFuture<Void> senderTurnedAway(String stream);
 
-    /** Notes that a stream has new devices, so many of which began with an old slide. Under {@code outage} it waits for the rest of a crowd, and for those of a lost node. */
+    /** Notes that so many new connections began with an old slide. Under {@code outage} it waits for the rest of a crowd. */
     CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices);
 
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);

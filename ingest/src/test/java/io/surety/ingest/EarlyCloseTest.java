@@ -21,6 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each home has one plug, and the lateness is 5 s. */
 class EarlyCloseTest {
     private static final int HOMES = 1_000;
+    private static final Timing SILENT = Timing.of(PLUGS, new Outage(0.95, 900_000, Outage.Keys.SILENT));
 
     private final TestStream stream = new TestStream(1, PLUGS, 1);
     private final Partition partition = stream.partitions.getFirst();
@@ -28,8 +29,7 @@ class EarlyCloseTest {
 
     EarlyCloseTest() {
         stream.wall = true;
-        stream.limits.add(
-                new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, new Outage(0.95, 900_000, Outage.Keys.SILENT))));
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, SILENT));
         stream.host.simulation().runFor(300);
         run(30, HOMES);
     }
@@ -79,7 +79,7 @@ class EarlyCloseTest {
         drain(first, back - 10, 800, 900);
         run(20, 900);
 
-        assertThat(Objects.requireNonNull(partition.hold()).silent()).isEqualTo(200);
+        assertThat(silentHomes()).isEqualTo(200);
         assertThat(straggler(first, 750)).isEqualTo(Verdict.LATE);
         drain(back - 10, back, 800, 900);
         Replay.check(stream, 0);
@@ -94,6 +94,7 @@ class EarlyCloseTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a short gap looks like readings that were lost", withExceptions = AssertionError.class)
     void soDoesAFewHomesGapWithinAHoldForOthers() {
         run(10, 800);
         long gap = run(4, 795);
@@ -103,6 +104,7 @@ class EarlyCloseTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a short gap looks like readings that were lost", withExceptions = AssertionError.class)
     void aBacklogThatLeavesOutOneSecondMaySendItLater() {
         long first = run(20, 700);
         long back = run(1, 800);
@@ -114,12 +116,48 @@ class EarlyCloseTest {
     }
 
     @Test
+    void aHomeWhoseBacklogLostAReadingIsSettled() {
+        long first = run(20, 700);
+        long back = run(1, 800);
+        drain(first, first + 10, 700, 800);
+        drain(first + 11, back, 700, 800);
+        run(20, 800);
+
+        assertThat(silentHomes()).isEqualTo(200);
+    }
+
+    @Test
+    void aHealthyHomeThatLosesAReadingIsNeverWithheld() {
+        run(10, 800);
+        run(1, 795);
+
+        for (int second = 0; second < 20; second++) {
+            run(1, 800);
+            assertThat(silentHomes()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void homesThatLeftBeforeOutageWasAddedAreNotWithheld() {
+        stream.limits.add(new Terms(slide() + 3, 0, Timing.of(PLUGS, null)));
+        stream.host.await(partition.sync());
+        run(10, HOMES);
+        run(20, 500);
+        stream.limits.add(new Terms(slide() + 3, 0, SILENT));
+        stream.host.await(partition.sync());
+        run(35, 500);
+        run(20, 400);
+
+        assertThat(silentHomes()).isEqualTo(100);
+    }
+
+    @Test
     @ExpectedToFail(value = "a departure looks like a silence", withExceptions = AssertionError.class)
     void aHomeThatLeavesInAHoldIsNotWithheld() {
         run(10, 800);
         run(60, 799);
 
-        assertThat(Objects.requireNonNull(partition.hold()).silent()).isEqualTo(200);
+        assertThat(silentHomes()).isEqualTo(200);
     }
 
     @Test
@@ -177,6 +215,10 @@ class EarlyCloseTest {
     private Verdict straggler(long slide, long home) {
         return stream.send(TestStream.plugs(new long[] {slide * 1000 - 1, home, 0, 1}))
                 .of(0);
+    }
+
+    private long silentHomes() {
+        return Objects.requireNonNull(partition.hold()).silent();
     }
 
     private long slide() {

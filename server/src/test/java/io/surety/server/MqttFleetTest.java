@@ -85,7 +85,7 @@ class MqttFleetTest {
                 assertThat(client.readAck().reasonCode()).isZero();
             }
         }
-        assertThat(gateway.latecomersBySlide).isEqualTo(Map.of(96L, 2, 97L, 1, 100L, 0));
+        assertThat(gateway.latecomersBySlide).isEqualTo(Map.of(96L, 2, 97L, 1));
     }
 
     @Test

@@ -72,8 +72,9 @@ class LatecomersTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
     void aLoneStragglerIsAwaitedIfANodeWasLost(boolean paused) {
-        comeBack(slide - 2, -500, 0);
+        comeBack(slide - 2, -500, 1);
         stayAway(9_000);
         if (paused) {
             live.cluster.machine(2).pause(30_000);
@@ -87,8 +88,9 @@ class LatecomersTest {
     }
 
     @Test
-    void aLostNodeWhoseDevicesAreAllBackDelaysNoResult() {
-        comeBack(slide - 2, -500, 0);
+    void aLostNodeDelaysNoResultThoughAHomeIsSwitchedOff() {
+        comeBack(slide - 2, -500, 1);
+        stayAway(1_000_000);
         live.cluster.machine(2).kill();
         live.simulation.runFor(2_000);
 

@@ -5,9 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -21,9 +18,6 @@ final class Latecomers {
 
     /** A fault catches only a few devices in its first and last seconds, and they may be the last to come back. */
     private static final int SLIDES_NEARBY = 2;
-
-    /** A node is missed within two seconds, and a device's last readings may have been on their way for as long. */
-    private static final int SLIDES_BEFORE_A_LOSS = 4;
 
     /** Slides that more devices may bring, for so much longer than after any other notice. */
     record Expected(long streamId, List<Long> slides, long extraMs) {}
@@ -45,24 +39,6 @@ final class Latecomers {
 
     private final Map<Second, Group> groups = new LinkedHashMap<>();
 
-    private final Set<Long> streamsWithDevices = new TreeSet<>();
-    private final Set<Long> untoldSlidesOfLosses = new TreeSet<>();
-
-    void hasDevices(long streamId) {
-        streamsWithDevices.add(streamId);
-    }
-
-    /** It probably had devices of the streams that this one has some of, and they need be no crowd. Returns whether there are any. */
-    boolean nodeWasLost(long slide, LongPredicate exists) {
-        streamsWithDevices.removeIf(id -> !exists.test(id));
-        if (streamsWithDevices.isEmpty()) {
-            return false;
-        }
-        LongStream.rangeClosed(slide - SLIDES_BEFORE_A_LOSS, slide + SLIDES_NEARBY)
-                .forEach(untoldSlidesOfLosses::add);
-        return true;
-    }
-
     /** @param ageMs how long ago the slide ended */
     void note(long streamId, long slide, int devices, long ageMs, long nowMs) {
         Group group = groups.computeIfAbsent(new Second(streamId, slide), _ -> new Group());
@@ -72,7 +48,7 @@ final class Latecomers {
         group.untold = true;
     }
 
-    /** For each crowd of which more have come, and each node that was lost, since the last call. */
+    /** For each crowd of which more have come since the last call. */
     List<Expected> take(long nowMs) {
         List<Expected> expected = new ArrayList<>();
         groups.forEach((second, group) -> {
@@ -81,11 +57,6 @@ final class Latecomers {
             }
             group.untold = false;
         });
-        if (!untoldSlidesOfLosses.isEmpty()) {
-            streamsWithDevices.forEach(id -> expected.add(
-                    new Expected(id, List.copyOf(untoldSlidesOfLosses), WaitingSenders.LONGEST_BACKOFF_MS)));
-            untoldSlidesOfLosses.clear();
-        }
         long longestWaitMs = AwaitedSlides.NOTICE_LASTS_MS + WaitingSenders.LONGEST_BACKOFF_MS;
         groups.values().removeIf(group -> nowMs - group.heardAtMs > longestWaitMs);
         return expected;

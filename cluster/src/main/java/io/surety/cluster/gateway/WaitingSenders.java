@@ -6,12 +6,10 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.feed.FeedId;
-import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
-import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayDeque;
@@ -102,7 +100,6 @@ final class WaitingSenders {
     WaitingSenders(Links links, ControlView control) {
         this.links = links;
         this.control = control;
-        links.peers().onUnreachable(_ -> nodeWasLost());
     }
 
     /** A batch counts as held up if its verdicts are slow, or if it is pushed back. */
@@ -141,21 +138,10 @@ final class WaitingSenders {
     }
 
     void noteLatecomers(StreamEntry stream, long slide, int devices) {
-        latecomers.hasDevices(stream.id());
         long ageMs = links.clock().nowMs() - slide * 1000;
-        if (devices > 0 && ageMs >= stream.schema().latenessMs() / 2 && ageMs < longestHoldMs(stream)) {
+        if (ageMs >= stream.schema().latenessMs() / 2 && ageMs < longestHoldMs(stream)) {
             long nowMs = links.platform().clock().monotonicMs();
             latecomers.note(stream.id(), slide, devices, ageMs, nowMs);
-            scheduleRound();
-        }
-    }
-
-    private void nodeWasLost() {
-        long nowMs = links.clock().nowMs();
-        if (nowMs != ClusterClock.UNKNOWN
-                && latecomers.nodeWasLost(
-                        StreamSchema.slideOf(nowMs),
-                        id -> control.map().stream(id).isPresent())) {
             scheduleRound();
         }
     }
@@ -189,7 +175,6 @@ final class WaitingSenders {
         untoldSpells.clear();
         for (var expected : latecomers.take(links.platform().clock().monotonicMs())) {
             control.map().stream(expected.streamId())
-                    .filter(stream -> longestHoldMs(stream) > 0)
                     .ifPresent(stream -> tell(
                             stream,
                             HashRange.ALL,

@@ -37,9 +37,9 @@ public final class Debts {
     private final BitSet lapsed = new BitSet();
     /** The same of those that do skip. */
     private final BitSet skipped = new BitSet();
-    /** Those that have been silent since a second that has closed. */
+    /** Those that have been silent since a second that has closed, and are not written off. */
     private final BitSet stopped = new BitSet();
-    /** Those of them whose rhythms are proven, and that are not written off. They owe it if the fleet is down by more than chance explains. */
+    /** Those of them whose rhythms are proven. They owe it if the fleet is down by more than chance explains. */
     private final BitSet inArrears = new BitSet();
 
     private final List<Gap> pastFence = new ArrayList<>();
@@ -70,11 +70,12 @@ public final class Debts {
             long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
             if (missed >= second.since) {
                 follow(new Gap(id, sightings.fingerprint(id, 1), from, rhythm), sightings);
-            } else if (from + rhythm.tolerated() <= second.fence
+            } else if (missed > rhythms.writtenOffThrough()
+                    && from + rhythm.tolerated() <= second.fence
                     && !mayHaveBeenRefused(from, second.slide)
                     && sightings.next(id, second.slide, dueAgain) > dueAgain) {
                 stopped.set(id);
-                if (rhythm.isProven() && missed > rhythms.writtenOffThrough()) {
+                if (rhythm.isProven()) {
                     inArrears.set(id);
                     arrearsBySlide.addTo(missed, 1);
                 }

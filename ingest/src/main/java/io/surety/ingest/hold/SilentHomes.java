@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The rule for the homes that a held second stays open for. It is good until the store changes. */
@@ -47,12 +48,8 @@ public final class SilentHomes {
         return readingsPerKey > 1;
     }
 
-    /** The homes whose backlog lacks a second that is open for them. A gap of any length counts, unless the key skips. */
-    public LongSet owing(Debts debts, SilentHold hold) {
-        LongSet lacking = homesOf(debts.lapsed());
-        lacking.removeIf((long home) -> !hold.awaits(home, debts.second().slide()));
-        lacking.addAll(homesOf(debts.owing()));
-        return lacking;
+    public LongSet owing(Debts debts) {
+        return homesOf(debts.owing());
     }
 
     /**
@@ -63,18 +60,24 @@ public final class SilentHomes {
      */
     public LongSet mayOwe(Debts debts, List<Debts> neighbours, Roll own, List<Roll> foundShort, double below) {
         BitSet here = new Sightings(store).keysIn(debts.second().slide());
+        Predicate<BitSet> leavesDoubt = others -> {
+            long suspects = union(debts.owing(), debts.stopped(), others).cardinality();
+            long unasked = suspects - own.keys().owing();
+            return lacksMore(own, suspects + debts.undecided().cardinality(), below)
+                    || (!foundShort.isEmpty()
+                            && foundShort.stream()
+                                    .noneMatch(roll -> explain(roll, roll.keys().owing() + unasked)));
+        };
         BitSet cutShort = new BitSet();
-        neighbours.forEach(each -> cutShort.or(union(each.owing(), each.lapsed())));
+        neighbours.forEach(each -> cutShort.or(each.owing()));
         cutShort.and(here);
-        long suspects =
-                union(debts.owing(), debts.stopped(), debts.lapsed(), cutShort).cardinality();
-        long unasked = suspects - own.keys().owing();
-        boolean inDoubt = lacksMore(own, suspects + debts.undecided().cardinality(), below)
-                || (!foundShort.isEmpty()
-                        && foundShort.stream()
-                                .noneMatch(roll -> explain(roll, roll.keys().owing() + unasked)));
+        // Healthy homes lose a reading now and then, and would be withheld for the rest of the hold.
+        boolean lapsesCount = leavesDoubt.test(cutShort);
+        neighbours.forEach(each -> cutShort.or(awaited(each.lapsed(), lapsesCount)));
+        cutShort.and(here);
+        boolean inDoubt = leavesDoubt.test(union(cutShort, debts.lapsed()));
         LongSet open = homesOf(union(debts.owing(), cutShort));
-        open.addAll(absent(debts, here, inDoubt));
+        open.addAll(absent(debts, here, lapsesCount, inDoubt));
         if (inDoubt && secondsComeInParts()) {
             open.addAll(homesOf(thinned(debts.second().slide(), here)));
         }
@@ -99,20 +102,17 @@ public final class SilentHomes {
      * since clears its home, unless that was silent or all are in doubt. Where it has missed a reading, it takes another key that
      * is in the second or, unless the first never skips and is back, one that was not due.
      */
-    private LongSet absent(Debts debts, BitSet here, boolean inDoubt) {
+    private LongSet absent(Debts debts, BitSet here, boolean lapsesCount, boolean inDoubt) {
         BitSet unknown = (BitSet) debts.undecided().clone();
         IntStream.iterate(here.nextClearBit(0), id -> id < keys.idLimit(), id -> here.nextClearBit(id + 1))
                 .filter(id -> keys.hasReadingPast(id, store.floor()))
                 .filter(id -> !rhythms.isKept(id, debts.second().knownAfter()))
                 .forEach(unknown::set);
-        BitSet missed = union(debts.lapsed(), debts.stopped());
-        debts.skipped().stream()
-                .filter(id -> inDoubt || silentBefore.contains(homes.of(keys, id)))
-                .forEach(missed::set);
+        BitSet missed = union(debts.stopped(), awaited(debts.lapsed(), lapsesCount), awaited(debts.skipped(), inDoubt));
         LongSet unsure = homesOf(unknown);
         LongSet absent = homesOf(missed);
         LongSet lapsed = homesOf(debts.lapsed());
-        BitSet missing = union(unknown, missed, debts.skipped());
+        BitSet missing = union(unknown, missed, debts.lapsed(), debts.skipped());
         long slide = debts.second().slide();
         for (int id = 0; id < keys.idLimit(); id++) {
             if (!keys.hasReadingPast(id, store.floor())) {
@@ -128,6 +128,13 @@ public final class SilentHomes {
         }
         absent.addAll(unsure);
         return absent;
+    }
+
+    /** Of some keys with short gaps, either all or those whose homes were silent already. */
+    private BitSet awaited(BitSet ids, boolean all) {
+        return ids.stream()
+                .filter(id -> all || silentBefore.contains(homes.of(keys, id)))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     private boolean isBetweenReadings(int id, long slide) {

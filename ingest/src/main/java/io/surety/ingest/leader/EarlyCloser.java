@@ -90,7 +90,7 @@ final class EarlyCloser {
                         _ -> quietSinceMs = Long.MIN_VALUE);
                 drained.clear();
             } else {
-                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck), hold));
+                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck)));
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }

@@ -113,9 +113,8 @@ final class Round implements Sender {
     }
 
     private void note(Turns.Turn turn, long timeMs) {
-        if (!turn.hasSentReadings()) {
-            long slide = StreamSchema.slideOf(timeMs);
-            latecomers.merge(slide, slide * 1000 + LEAST_BEHIND_MS <= clockMs ? 1 : 0, Integer::sum);
+        if (!turn.hasSentReadings() && StreamSchema.slideOf(timeMs) * 1000 + LEAST_BEHIND_MS <= clockMs) {
+            latecomers.merge(StreamSchema.slideOf(timeMs), 1, Integer::sum);
         }
         turn.note(stream.definition(), clockMs, timeMs);
     }
