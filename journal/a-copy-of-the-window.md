@@ -10,7 +10,13 @@
 
 **Tests.** `KeyedOperatorsTest.aForkDoesNotReadTheWindowAgain` failed in all four cases. Each of that class's 300 random scenarios now also forks, and compares every later result.
 
-## The first case still fails
+## The first case then gave no results at all
 
-Its one rerun, on three cores shared with simulations, gave no result during the hold: all 39 were late, by up to 44 s. That is worse than when it was found, and looks like a task that waits, not like a reload. It was not traced, and its control was not run.
-The guess is coverage: the 20,000 loaded plugs stop before the hold, and homes that left lately are withheld since [the cure of B56](first-homes-of-an-outage.md). Want of heap for the copy has not been ruled out.
+In two reruns all 39 results of the hold were late, by up to 44 s, which is worse than when it was found. The guesses were coverage, and want of heap for the copy.
+
+**Cause.** The status showed 3,080 silent homes, where 80 owed anything. The other 3,000 were the loaded history's, which had stopped before `outage` was added. The rule for holds had written them off, but [the cure of B56](first-homes-of-an-outage.md) kept seconds open for them all the same, so the task could not reach its `min_coverage`.
+The test for that had been there, and went out with [the change for replaced homes](coverage-of-homes-with-no-rows.md#what-lost).
+
+**Fix.** A key that is written off does not make its home silent. **Cost:** if it resumes while cut off, its backlog is late, as in 0.3.0.
+
+**Test.** `EarlyCloseTest.homesThatLeftBeforeOutageWasAddedAreNotWithheld` had 600 silent homes for 100.

@@ -13,3 +13,12 @@ Doing so for every stream was simpler, but would let one departed plug delay a f
 **Left.** A device that takes longer, with no crowd, is late. So are those of a stream whose devices were all on the lost node. The notice is not logged.
 
 **Test.** `LatecomersTest.aLoneStragglerIsAwaitedIfANodeWasLost` failed for a kill and for a pause.
+
+## It was undone
+
+An independent test stopped a node that had no devices, cleanly. A stream whose keys keep no rhythm stalled: ten results passed a 7 s ceiling, the slowest at 16 s, with no fallback and a false cause. In a steady fleet, one home that was switched off did it. Every rolling restart would have paid that.
+The test also found that a connection was awaited only in the first stream that it wrote to.
+
+The fix still guessed, since the survivors do not know whose devices the lost node had. A cure needs each node to declare that beforehand, and such waits to close early under `keys: silent`. That was not tried. The code is in `3b4c92a0`.
+
+`LatecomersTest.aLostNodeDelaysNoResultThoughAHomeIsSwitchedOff` failed with it, by 8.3 s. The test above is marked, so J1 is open again.

@@ -6,7 +6,7 @@
 
 **Fix.** A held second stays open for a home that has missed a reading, unless another of its keys is in the second or was not due.
 
-**Cost.** Homes that left in the 15 minutes before a hold are withheld in it. So is a home that has never skipped and misses a reading during it, until it sends that or the second closes.
+**Cost.** Homes that left in the 15 minutes before a hold are withheld in it. So was a home that missed a reading during it, until [the part for short gaps was undone](homes-that-resume-in-an-outage.md#the-cure-of-the-hole-was-undone).
 
 **Tests.** `RandomSilencesTest.silencesThatOverlap` and `EarlyCloseTest.soDoesAFewHomesGapWithinAHoldForOthers`.
 The first draft of the former was wrong: it wanted a group of under 5% saved after the hold for the others had ended.

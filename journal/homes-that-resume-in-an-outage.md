@@ -18,3 +18,22 @@ Listing each refused key of a churning `FleetTrace` gave three kinds. The guess 
 `noSecondIsHeldForReadingsThatItWouldRefuse` needed the very refusal that is now cured. Its homes now skip a reading first, and its assertions are unchanged.
 
 **One more.** Once `--silent` checked holds again, seed 96 refused the reading of a home that had nothing in a held second. One of its keys had lapsed, and a slow one that was not due cleared the home. That is no evidence, and no longer counts against a lapse.
+
+## The cure of the hole was undone
+
+**Found by** an independent test of these fixes. A home that lost one reading was withheld for the rest of the hold, whether it had sent a backlog or had never been away. With 0.5% of readings lost at random, a 10% outage fell under a `min_coverage` of 0.8 in 36 s. Each cost had been written down, but not that it adds up with every second.
+
+**No rule serves both.** In one history a home leaves out a reading and sends it ten minutes later. In the other it never made it. They are alike until then, and only the second allows its rows to be shown. A refusal is told to the sender and is in the manual, so that side was taken, as in 0.3.0.
+
+- A home is again settled once it owes nothing.
+- A short gap makes a home silent only in the second that begins the hold, or in one whose count is short even without the keys that owe it.
+
+**Left.** A home that loses all its readings of just such a second is withheld until that closes. That does not add up over a hold.
+
+| tried | outcome |
+| --- | --- |
+| Settling homes that sent no backlog, after `lateness` (on paper) | Each lost reading would still withhold a healthy home for some seconds. |
+| No exception for the hold's first second | Seed 96 of `--silent` refused the first second of five homes, whose later batches had overtaken it. The check was kept. |
+| Ignoring the short gaps of homes that are silent already, in the second after them | `silencesThatOverlap` lost ten readings of keys that report four times a second. |
+
+**Tests.** In `EarlyCloseTest`, `aHomeWhoseBacklogLostAReadingIsSettled` and `aHealthyHomeThatLosesAReadingIsNeverWithheld` failed. `aBacklogThatLeavesOutOneSecond…` and `soDoesAFewHomesGap…` are marked, so J6 is open again.
