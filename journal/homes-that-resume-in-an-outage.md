@@ -26,14 +26,15 @@ Listing each refused key of a churning `FleetTrace` gave three kinds. The guess 
 **No rule serves both.** In one history a home leaves out a reading and sends it ten minutes later. In the other it never made it. They are alike until then, and only the second allows its rows to be shown. A refusal is told to the sender and is in the manual, so that side was taken, as in 0.3.0.
 
 - A home is again settled once it owes nothing.
-- A short gap makes a home silent only in the second that begins the hold, or in one whose count is short even without the keys that owe it.
+- A short gap makes a home silent only if the keys that owe do not explain the second's shortfall, as in 0.3.0, or if more keys have one than have reported.
 
-**Left.** A home that loses all its readings of just such a second is withheld until that closes. That does not add up over a hold.
+**Left.** A home that loses all its readings of just such a second is withheld until that closes.
 
 | tried | outcome |
 | --- | --- |
 | Settling homes that sent no backlog, after `lateness` (on paper) | Each lost reading would still withhold a healthy home for some seconds. |
-| No exception for the hold's first second | Seed 96 of `--silent` refused the first second of five homes, whose later batches had overtaken it. The check was kept. |
+| Going by the shortfall alone | Seed 96 of `--silent` refused a second of five homes, whose later batches had overtaken it. It was empty, but at 20 readings a second the count proved nothing. The check was kept. |
+| Awaiting every gap in a hold's first second | A wrong guess at that seed, whose hold had begun earlier. |
 | Ignoring the short gaps of homes that are silent already, in the second after them | `silencesThatOverlap` lost ten readings of keys that report four times a second. |
 
 **Tests.** In `EarlyCloseTest`, `aHomeWhoseBacklogLostAReadingIsSettled` and `aHealthyHomeThatLosesAReadingIsNeverWithheld` failed. `aBacklogThatLeavesOutOneSecond…` and `soDoesAFewHomesGap…` are marked, so J6 is open again.

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The rule for the homes that a held second stays open for. It is good until the store changes. */
@@ -59,23 +60,22 @@ public final class SilentHomes {
      */
     public LongSet mayOwe(Debts debts, List<Debts> neighbours, Roll own, List<Roll> foundShort, double below) {
         BitSet here = new Sightings(store).keysIn(debts.second().slide());
+        Predicate<BitSet> leavesDoubt = others -> {
+            long suspects = union(debts.owing(), debts.stopped(), others).cardinality();
+            long unasked = suspects - own.keys().owing();
+            return lacksMore(own, suspects + debts.undecided().cardinality(), below)
+                    || (!foundShort.isEmpty()
+                            && foundShort.stream()
+                                    .noneMatch(roll -> explain(roll, roll.keys().owing() + unasked)));
+        };
         BitSet cutShort = new BitSet();
         neighbours.forEach(each -> cutShort.or(each.owing()));
         cutShort.and(here);
-        long undecided = debts.undecided().cardinality();
-        // Healthy homes lose a reading now and then, and each would be withheld for the rest of the hold.
-        boolean lapsesCount = !foundShort.isEmpty()
-                || lacksMore(
-                        own, union(debts.owing(), debts.stopped(), cutShort).cardinality() + undecided, below);
+        // Healthy homes lose a reading now and then, and would be withheld for the rest of the hold.
+        boolean lapsesCount = debts.lapsed().cardinality() > here.cardinality() || leavesDoubt.test(cutShort);
         neighbours.forEach(each -> cutShort.or(awaited(each.lapsed(), lapsesCount)));
         cutShort.and(here);
-        long suspects =
-                union(debts.owing(), debts.stopped(), debts.lapsed(), cutShort).cardinality();
-        long unasked = suspects - own.keys().owing();
-        boolean inDoubt = lacksMore(own, suspects + undecided, below)
-                || (!foundShort.isEmpty()
-                        && foundShort.stream()
-                                .noneMatch(roll -> explain(roll, roll.keys().owing() + unasked)));
+        boolean inDoubt = leavesDoubt.test(union(cutShort, debts.lapsed()));
         LongSet open = homesOf(union(debts.owing(), cutShort));
         open.addAll(absent(debts, here, lapsesCount, inDoubt));
         if (inDoubt && secondsComeInParts()) {
