@@ -15,8 +15,9 @@
 In two reruns all 39 results of the hold were late, by up to 44 s, which is worse than when it was found. The guesses were coverage, and want of heap for the copy.
 
 **Cause.** The status showed 3,080 silent homes, where 80 owed anything. The other 3,000 were the loaded history's, which had stopped before `outage` was added. The rule for holds had written them off, but [the cure of B56](first-homes-of-an-outage.md) kept seconds open for them all the same, so the task could not reach its `min_coverage`.
-The test for that had been there, and went out with [the change for replaced homes](coverage-of-homes-with-no-rows.md#what-lost).
+The condition for that had been there, and went out with [the change for replaced homes](coverage-of-homes-with-no-rows.md#what-lost).
 
 **Fix.** A key that is written off does not make its home silent. **Cost:** if it resumes while cut off, its backlog is late, as in 0.3.0.
 
 **Test.** `EarlyCloseTest.homesThatLeftBeforeOutageWasAddedAreNotWithheld` had 600 silent homes for 100.
+The first case now passes: one result of 39 was late, by 0.3 s, on three cores shared with simulations and tests. That is one run.
