@@ -8,8 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last devices to come back from a lost node are too few to make their second short. The lateness is 3 s. */
@@ -70,21 +68,16 @@ class LatecomersTest {
         assertThat(refused).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @Test
     @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
-    void aLoneStragglerIsAwaitedIfANodeWasLost(boolean paused) {
-        comeBack(slide - 2, -500, 1);
-        stayAway(9_000);
-        if (paused) {
-            live.cluster.machine(2).pause(30_000);
-        } else {
-            live.cluster.machine(2).kill();
-        }
-        live.simulation.runFor(15_000);
+    void aLoneStragglerIsAwaitedIfANodeWasKilled() {
+        assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).kill());
+    }
 
-        assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
-        assertThat(refused).isZero();
+    @Test
+    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
+    void aLoneStragglerIsAwaitedIfANodeWasPaused() {
+        assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).pause(30_000));
     }
 
     @Test
@@ -131,6 +124,16 @@ class LatecomersTest {
         });
 
         assertThat(delaysMs.subList(1, delaysMs.size())).allMatch(delayMs -> delayMs < 300);
+    }
+
+    private void assertStragglerIsAwaitedAfter(Runnable fault) {
+        comeBack(slide - 2, -500, 1);
+        stayAway(9_000);
+        fault.run();
+        live.simulation.runFor(15_000);
+
+        assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
+        assertThat(refused).isZero();
     }
 
     private void settle() {
