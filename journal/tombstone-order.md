@@ -14,6 +14,8 @@ The reach was first the table's `ahead`. But with `ahead: 7d`, a tombstone after
 
 The first version forgot at a restart, and a replay could then date a record otherwise. Holding the committed offset back would repeat dead letters, and never finish an idle topic. So `RunUp` reads twice the reach again, and sends none of it. Connect's own `offset()` would commit the earlier position, so it seeks the consumer. Until it is past, the task commits by itself where there is a note that Connect would drop.
 
+An independent test of this fix found four faults in it. A run-up never ended, so the first rows of a topic that was made again were dropped. A resent row was dated after the tombstone, and undid it. A reach of at least 10 s let a `future` row take good changes along, so it now ends at `ahead`; a row just past that still can. And a run-up repeats the letters of records that the converter cannot read, which is not mended.
+
 **Cost.** A row beside a tombstone may be saved with a later time than its own. A table's sink remembers 100,000 keys, and reads up to 100,000 records of each partition again at a rebalance.
 
 **Tests.** `TableOrderTest`, and `SinkIT.aTombstoneAndItsRowsKeepTheirOrderThroughARestart`.

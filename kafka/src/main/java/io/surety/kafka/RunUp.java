@@ -40,6 +40,8 @@ final class RunUp {
             } else if (record.originalKafkaOffset() < firstFresh.getOrDefault(partition, 0L)) {
                 sorted.finished.add(record);
             } else {
+                // Lower offsets after this are those of a topic that was made again.
+                firstFresh.put(partition, 0L);
                 sorted.fresh.add(record);
             }
         }

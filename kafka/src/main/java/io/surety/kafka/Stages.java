@@ -31,6 +31,8 @@ record Stages(
         List<Transform> backwards) {
     static final String NULLS_SETTING = "replace.null.with.default";
     static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
+    private static final Set<String> ALIASES =
+            Set.of("RegexRouter", "TimestampRouter", "Filter", "ValueToKey", "InsertHeader", "DropHeaders");
     static final Stages TRUSTED =
             new Stages(true, true, Side.UNTOUCHED, Side.UNTOUCHED, false, List.of(), Set.of(), List.of());
 
@@ -147,7 +149,8 @@ record Stages(
     }
 
     private static String typeOf(Map<String, String> settings, String stage) {
-        return settings.getOrDefault(stage + ".type", "").strip();
+        String type = settings.getOrDefault(stage + ".type", "").strip();
+        return ALIASES.contains(type) ? "org.apache.kafka.connect.transforms." + type : type;
     }
 
     private static Stream<String> items(Map<String, String> settings, String name) {

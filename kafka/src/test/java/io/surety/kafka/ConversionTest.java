@@ -270,6 +270,13 @@ class ConversionTest {
     }
 
     @Test
+    void anAliasIsNoOtherMakersTransform() {
+        Sink sink = new Sink(STREAM, json("transforms", "t", "transforms.t.type", "RegexRouter"))
+                .put(parsed(null, ROW.replace("5", "5,'sim':89490200001234567890")));
+        assertThat(sink.saved).containsExactly("a@1000=5");
+    }
+
+    @Test
     void aDayBeginsInTheStreamsZone() {
         String value = withSchema("'int32','name':'org.apache.kafka.connect.data.Date'", "int64", ROW);
         assertThat(new Sink(STREAM, Map.of()).put(parsed(null, value)).saved)

@@ -3,6 +3,7 @@ package io.surety.kafka;
 import static io.surety.kafka.ConversionTest.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -46,6 +47,21 @@ class TableOrderTest {
                 assertThat(table.lastEntry().getValue()).isEqualTo(deletes ? "deleted" : "" + load);
                 deleted = deletes;
             }
+        }
+    }
+
+    @Test
+    void aResentRowUndoesNoTombstone() {
+        sink.put(row(1, 4), row(2, 5), tombstone(2500), row(2, 5), row(1, 4));
+        assertThat(sink.saved).endsWith("a@2500=deleted", "a@2000=5", "a@1000=4");
+    }
+
+    @Test
+    void aTopicThatIsMadeAgainIsNotTakenForARunUp() {
+        RunUp runUp = new RunUp(null);
+        for (long first : List.of(20L, 0L)) {
+            offset = first;
+            assertThat(runUp.sort(List.of(row(1, 5)), 1000).fresh()).hasSize(1);
         }
     }
 
