@@ -89,6 +89,18 @@ class LaggingSurvivorTest {
 
     @Test
     void aJoinForgetsTheRowsThatItsTableHasLost() {
+        assertThat(Grid.rowsOf(joinAfterItsTableLostAChange())).containsExactly(Map.of("feeder", "north", "a", 1L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no mark shows which of a table's seconds had closed",
+            withExceptions = AssertionError.class)
+    void aJoinHasAGapWhereItsTableHasLostAChange() {
+        assertThat(joinAfterItsTableLostAChange().get("quality").has("gap")).isTrue();
+    }
+
+    private JsonNode joinAfterItsTableLostAChange() {
         String terms = "key: [home], time: ts, lateness: 1s, ahead: 10m, clock: manual, partitions: 1";
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, " + terms + "}}");
         grid.apply("tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, " + terms + "}}");
@@ -119,8 +131,7 @@ class LaggingSurvivorTest {
         grid.run(3);
         advance(start + 30, "homes", "readings");
 
-        assertThat(Grid.rowsOf(grid.results("joined", start + 25, start + 25).getFirst()))
-                .containsExactly(Map.of("feeder", "north", "a", 1L));
+        return grid.results("joined", start + 25, start + 25).getFirst();
     }
 
     @Test
