@@ -12,7 +12,17 @@
 | worst acknowledgement, ms | 359, 340, 356 | 398, 417, 337 |
 | cores | 1.86, 1.87, 1.92 | 1.97, 1.85, 1.94 |
 
-The median of CPU is 4% higher, but the ranges overlap. The true hour and 24 faults were not run.
+The same again, after the second batch of fixes:
+
+| | `33647a59` | `666ec36c` |
+| --- | --- | --- |
+| wrong results, refused readings | 0 | 0 |
+| median delay, ms | 38.0, 36.8, 32.0 | 35.8, 36.8, 36.6 |
+| worst delay, ms | 305, 364, 189 | 217, 178, 194 |
+| worst acknowledgement, ms | 365, 350, 341 | 335, 334, 353 |
+| cores | 1.98, 1.92, 1.73 | 1.91, 1.95, 1.97 |
+
+The median of CPU is 4% and 2% higher, but the ranges overlap. The true hour and 24 faults were not run.
 
 ## The fixes made bugs of their own
 
