@@ -31,20 +31,53 @@ class MappingTest {
             topic: 'a/{id}', csv: [w]                | : nothing fills ts
             topic: a, csv: [ts, id, w], when: /w     | .csv: cannot go with json or when
             topic: a, set: {id: x}                   | .set.id: must be a number
+            topic: a, set: {id: 1e999999999}         | .set.id: must be a number
             topic: a, set: {ts: 5}                   | .set.ts: the time cannot be a constant
             topic: a, time: now                      | .time: must be one of arrival
             """)
     void aWrongOneIsRefusedWithItsPlace(String mapping, String error) {
+        assertThatThrownBy(() -> compile("BIGINT", mapping)).hasMessageStartingWith("streams.s.mqtt[0]" + error);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            VARCHAR       | 1.10                | 1.10
+            VARCHAR       | 4417e2              | 4417e2
+            VARCHAR       | 4417e999            | 4417e999
+            VARCHAR       | 12345678.5          | 12345678.5
+            VARCHAR       | -0                  | -0
+            VARCHAR       | 007                 | 007
+            VARCHAR       | 0x1F                | 0x1F
+            VARCHAR       | 17                  | 17
+            VARCHAR       | '1.10'              | 1.10
+            VARCHAR       | *one                | 1.0
+            DECIMAL(18,4) | 0.0001              | 0.0001
+            DECIMAL(18,4) | 12345678901234.5678 | 12345678901234.5678
+            DECIMAL(18,4) | 1.500               | 1.5
+            DECIMAL(18,4) | 25e-1               | 2.5
+            DECIMAL(18,4) | 5.                  | 5
+            BIGINT        | 007                 | 007
+            BIGINT        | -100                | -100
+            BIGINT        | '17'                | 17
+            BIGINT        | 9007199254740993    | 9007199254740993
+            """)
+    void aConstantLosesNothingOfWhatWasWritten(String type, String written, String saved) {
+        Manifest applied = compile(type, "topic: a, set: {id: &one 1.0, w: %s}".formatted(written));
+        assertThat(applied.streams().getFirst().mqtt().getFirst().set()).containsEntry("w", saved);
+        assertThat(ManifestCompiler.compile(ManifestCompiler.render(applied), Examples.NOTHING))
+                .isEqualTo(applied);
+    }
+
+    private static Manifest compile(String type, String mapping) {
         String manifest = """
                 streams:
                   s:
-                    columns: {ts: TIMESTAMP, id: BIGINT, w: BIGINT}
+                    columns: {ts: TIMESTAMP, id: BIGINT, w: "%s"}
                     time: ts
-                    key: [id]
+                    key: [id%s]
                     lateness: 5s
                     mqtt: [{%s}]
-                """.formatted(mapping);
-        assertThatThrownBy(() -> ManifestCompiler.compile(manifest, Examples.NOTHING))
-                .hasMessageStartingWith("streams.s.mqtt[0]" + error);
+                """.formatted(type, type.equals("VARCHAR") ? ", w" : "", mapping);
+        return ManifestCompiler.compile(manifest, Examples.NOTHING);
     }
 }

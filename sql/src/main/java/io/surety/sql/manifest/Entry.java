@@ -15,8 +15,9 @@ import tools.jackson.databind.JsonNode;
  * A place in a manifest, which may hold nothing. Reading it as what it is not throws an error that names the place.
  *
  * @param path such as streams.readings.lateness
+ * @param written the node, with each number as the text that the user wrote
  */
-public record Entry(String path, String name, JsonNode node) {
+public record Entry(String path, String name, JsonNode node, JsonNode written) {
     private static final int MAX_MANIFEST_CHARS = 1 << 20;
     private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]{0,63}");
 
@@ -26,7 +27,7 @@ public record Entry(String path, String name, JsonNode node) {
             throw new SuretyException(ErrorCode.TOO_LARGE, "a manifest may have " + MAX_MANIFEST_CHARS + " characters");
         }
         try {
-            return new Entry("", "", Yaml.MAPPER.readTree(text));
+            return new Entry("", "", Yaml.MAPPER.readTree(text), Yaml.readAsWritten(text));
         } catch (JacksonException malformed) {
             TokenStreamLocation place = malformed.getLocation();
             String where = place == null ? "" : "line " + place.getLineNr() + ", column " + place.getColumnNr() + ": ";
@@ -37,7 +38,12 @@ public record Entry(String path, String name, JsonNode node) {
     }
 
     public Entry get(String field) {
-        return new Entry(path.isEmpty() ? field : path + "." + field, field, node.path(field));
+        return new Entry(path.isEmpty() ? field : path + "." + field, field, node.path(field), written.path(field));
+    }
+
+    /** For a place where a number stands for a text. */
+    Entry asWritten() {
+        return new Entry(path, name, written, written);
     }
 
     public boolean isPresent() {
@@ -67,7 +73,8 @@ public record Entry(String path, String name, JsonNode node) {
         if (!node.isArray()) {
             return List.of(this);
         }
-        node.forEach(item -> items.add(new Entry(path + "[" + items.size() + "]", name, item)));
+        node.forEach(
+                item -> items.add(new Entry(path + "[" + items.size() + "]", name, item, written.path(items.size()))));
         return items;
     }
 

@@ -4,6 +4,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.TopicMapping;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class MappingFields {
     private static final Pattern POINTER = Pattern.compile("/[^*]*(\\*(/[^*]*)?)?");
     private static final Pattern PLAIN_LEVEL = Pattern.compile("[^+#{}\\p{Cc}]*");
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,18}(\\.[0-9]+)?");
+    private static final Pattern SCIENTIFIC = Pattern.compile("-?[0-9]+(\\.[0-9]*)?([eE][-+]?0*[0-9]{1,2})?");
 
     private final StreamSchema schema;
     private final List<String> unfilled;
@@ -127,7 +129,9 @@ final class MappingFields {
             ColumnType type = schema.columns()
                     .get(names().indexOf(fill(column, column.name())))
                     .type();
-            String value = column.node().isNumber() ? column.node().asString() : text(column);
+            String value = column.node().isNumber() && !type.equals(ColumnType.VARCHAR)
+                    ? plainNumber(column)
+                    : text(column.asWritten());
             if (type.equals(ColumnType.TIMESTAMP)) {
                 throw column.error("the time cannot be a constant; use time: arrival");
             } else if (!type.equals(ColumnType.VARCHAR)
@@ -137,6 +141,14 @@ final class MappingFields {
             constants.put(column.name(), value);
         }
         return constants;
+    }
+
+    /** Not through a double, which would round it. One that is far out of range is left as it is. */
+    private static String plainNumber(Entry number) {
+        String written = text(number.asWritten());
+        return SCIENTIFIC.matcher(written).matches()
+                ? new BigDecimal(written).stripTrailingZeros().toPlainString()
+                : written;
     }
 
     private String fill(Entry place, String column) {

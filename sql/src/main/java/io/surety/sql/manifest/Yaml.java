@@ -1,6 +1,9 @@
 package io.surety.sql.manifest;
 
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.TokenBuffer;
 import tools.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -11,4 +14,19 @@ public final class Yaml {
             .build();
 
     private Yaml() {}
+
+    /** Its numbers are texts, since a tree of numbers keeps no trace of a trailing zero or an exponent. */
+    static JsonNode readAsWritten(String text) {
+        try (JsonParser parser = MAPPER.createParser(text);
+                TokenBuffer tokens = TokenBuffer.forGeneration()) {
+            while (parser.nextToken() != null) {
+                if (parser.currentToken().isNumeric()) {
+                    tokens.writeString(parser.getString());
+                } else {
+                    tokens.copyCurrentEvent(parser);
+                }
+            }
+            return MAPPER.readTree(tokens);
+        }
+    }
 }
