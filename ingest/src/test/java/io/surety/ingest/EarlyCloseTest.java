@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each home has one plug, and the lateness is 5 s. */
@@ -106,24 +108,36 @@ class EarlyCloseTest {
     @Test
     @ExpectedToFail(value = "a short gap looks like readings that were lost", withExceptions = AssertionError.class)
     void aBacklogThatLeavesOutOneSecondMaySendItLater() {
-        long first = run(20, 700);
-        long back = run(1, 800);
-        drain(first, first + 10, 700, 800);
-        drain(first + 11, back, 700, 800);
-        run(20, 800);
+        long leftOut = drainAllButOneSecond();
 
-        drain(first + 10, first + 11, 700, 800);
+        drain(leftOut, leftOut + 1, 700, 800);
     }
 
     @Test
     void aHomeWhoseBacklogLostAReadingIsSettled() {
-        long first = run(20, 700);
-        long back = run(1, 800);
-        drain(first, first + 10, 700, 800);
-        drain(first + 11, back, 700, 800);
-        run(20, 800);
+        drainAllButOneSecond();
 
         assertThat(silentHomes()).isEqualTo(200);
+    }
+
+    /** The part is of the second that closes next, or of one that closes when its homes have been called back. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aPartOfABacklogMayBeOvertakenByLiveReadings(int secondsOn) {
+        long part = drainAllBut(secondsOn);
+        run(4, 705);
+
+        assertThat(machine.early().through()).isGreaterThanOrEqualTo(part);
+        drain(part, part + 2, 700, 705);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void itsHomesAreSettledIfItNeverComes(int secondsOn) {
+        drainAllBut(secondsOn);
+        run(20, 705);
+
+        assertThat(silentHomes()).isEqualTo(295);
     }
 
     @Test
@@ -195,6 +209,25 @@ class EarlyCloseTest {
             stream.host.simulation().runFor(slide * 1000 + 300 - stream.clockMs());
         }
         return first;
+    }
+
+    private long drainAllButOneSecond() {
+        long first = run(20, 700);
+        long back = run(1, 800);
+        drain(first, first + 10, 700, 800);
+        drain(first + 11, back, 700, 800);
+        run(20, 800);
+        return first + 10;
+    }
+
+    /** Five of the silent homes return, and leave out two seconds that have yet to close early. Returns the first of the two. */
+    private long drainAllBut(int secondsOn) {
+        long first = run(20, 700);
+        long back = run(1, 705);
+        long part = machine.early().through() + 1 + secondsOn;
+        drain(first, part, 700, 705);
+        drain(part + 2, back, 700, 705);
+        return part;
     }
 
     /** Each home leaves out a reading, so that a hole in its backlog is nothing new. */

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,12 @@ final class SilentFleet {
     int holdSeconds = 900;
     LongPredicate silent = _ -> false;
 
+    /** Where in its second each reading lies. */
+    IntSupplier offsetMs = () -> 0;
+
+    /** How long after a second's start its readings are sent. */
+    int sendsAtMs = 500;
+
     /** Null for each node in turn. */
     @Nullable
     Integer sendsTo;
@@ -117,11 +124,12 @@ final class SilentFleet {
             List<Reading> live = new ArrayList<>();
             for (int key = 0; key < HOMES * PLUGS; key++) {
                 (silent.test(key / PLUGS) ? backlog : live)
-                        .add(Reading.of(key / PLUGS, key % PLUGS, second * 1000, random.nextInt(1_000)));
+                        .add(Reading.of(
+                                key / PLUGS, key % PLUGS, second * 1000 + offsetMs.getAsInt(), random.nextInt(1_000)));
             }
             LongStream.range(0, HOMES).filter(silent).forEach(everSilent::add);
             send(live);
-            simulation.runFor(Math.max(0, second * 1000 + 1_500 - simulation.nowMs()));
+            simulation.runFor(Math.max(0, (second + 1) * 1000 + sendsAtMs - simulation.nowMs()));
         }
     }
 

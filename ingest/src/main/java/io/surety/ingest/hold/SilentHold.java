@@ -84,6 +84,12 @@ public final class SilentHold {
                 own -> own.stream().anyMatch(spell -> spell.isOpenPast(slide) && spell.gainedAtMs != UNDECIDED));
     }
 
+    /** The homes whose backlog has grown since a time, so that more of it may be on its way. */
+    public LongSet drainingSince(long sinceMs) {
+        return homesWhere(own -> own.stream()
+                .anyMatch(spell -> !spell.settled && spell.gainedAtMs > sinceMs && spell.gainedAtMs != UNDECIDED));
+    }
+
     /** The homes that report again, and whose backlog last grew in (afterMs, throughMs]. */
     public LongSet drainedBetween(long afterMs, long throughMs) {
         return homesWhere(own -> isQuiet(own, throughMs)

@@ -52,6 +52,11 @@ public final class SilentHomes {
         return homesOf(debts.owing());
     }
 
+    /** The homes that lack a reading which was due, however short its gap. */
+    public LongSet lacking(Debts debts) {
+        return homesOf(union(debts.undecided(), debts.lapsed(), debts.skipped()));
+    }
+
     /**
      * The homes that may have more for a second.
      *

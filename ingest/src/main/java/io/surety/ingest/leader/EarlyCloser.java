@@ -9,6 +9,7 @@ import io.surety.ingest.hold.SilentHomes;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -36,6 +37,8 @@ final class EarlyCloser {
     private LongSet drained = new LongOpenHashSet();
     private long quietSinceMs = Long.MIN_VALUE;
     private long nextToCheck;
+    /** The homes that were called back since then. They may have been quiet from before. */
+    private final LongSet returned = new LongOpenHashSet();
 
     EarlyCloser(PartitionContext context, PartitionMachine machine, Proposer proposer, Rolls rolls) {
         this.context = context;
@@ -59,13 +62,15 @@ final class EarlyCloser {
         LongSet before = hold == null ? LongSet.of() : hold.silent();
         // A newcomer may have a backlog for the seconds up to its first reading.
         LongSet unheard = hold == null ? LongSet.of() : hold.silentOrNew();
-        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, unheard, foundShort);
+        LongSet draining = hold == null ? LongSet.of() : hold.drainingSince(latenessAgoMs());
+        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, unheard, draining, foundShort);
+        LongList back = SilentHomes.without(before, open);
         busy = true;
         proposer.hurry(
-                new Command.CloseEarly(
-                        slide, hold == null, SilentHomes.without(open, before), SilentHomes.without(before, open)),
+                new Command.CloseEarly(slide, hold == null, SilentHomes.without(open, before), back),
                 _ -> {
                     busy = false;
+                    returned.addAll(back);
                     onCommit.run();
                 },
                 _ -> busy = false);
@@ -74,8 +79,13 @@ final class EarlyCloser {
     /** Takes a step in finding the homes that have sent their backlog. */
     void settleDrained(SilentHold hold) {
         if (drained.isEmpty()) {
-            long sinceMs = machine.clockMs() - machine.timing().latenessMs();
+            long sinceMs = latenessAgoMs();
             drained = hold.drainedBetween(quietSinceMs, sinceMs);
+            if (!returned.isEmpty()) {
+                returned.retainAll(hold.drainedBetween(Long.MIN_VALUE, sinceMs));
+                drained.addAll(returned);
+                returned.clear();
+            }
             quietSinceMs = sinceMs;
             nextToCheck = Long.MIN_VALUE;
         }
@@ -96,7 +106,7 @@ final class EarlyCloser {
         }
     }
 
-    private LongSet mayOwe(long slide, LongSet silentBefore, List<Roll> foundShort) {
+    private LongSet mayOwe(long slide, LongSet silentBefore, LongSet draining, List<Roll> foundShort) {
         double below = Objects.requireNonNull(machine.timing().outage()).below();
         SilentHomes rule = rule(silentBefore);
         Debts debts = debtsOf(slide);
@@ -107,7 +117,14 @@ final class EarlyCloser {
                         store.closedThrough() < each && each < debts.second().horizon())
                 .mapToObj(this::debtsOf)
                 .toList();
-        return rule.mayOwe(debts, neighbours, rolls.of(debts), foundShort, below);
+        LongSet open = rule.mayOwe(debts, neighbours, rolls.of(debts), foundShort, below);
+        // A backlog may come in parts, which live readings overtake.
+        rule.lacking(debts).longStream().filter(draining::contains).forEach(open::add);
+        return open;
+    }
+
+    private long latenessAgoMs() {
+        return machine.clockMs() - machine.timing().latenessMs();
     }
 
     private SilentHomes rule(LongSet silentBefore) {
