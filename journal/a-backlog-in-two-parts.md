@@ -17,7 +17,7 @@ Nothing here needs a fault. Any backlog in two batches does it, if live readings
 | The HTTP body was judged in pieces | A batch is one log entry for each partition. |
 | The second split of that round set a fence in the hold | It waits for the hold to end. Three real runs and 40 simulated ones showed no fence. |
 
-The simulated fleet could not show it either, until it had two things from the audit: readings at different times within a second, and sends at the second's edge. With those, 7 of 200 seeds failed.
+The simulated fleet could not show it either, until it had two things from the audit: readings at different times within a second, and sends at the second's edge. With those, 7 of 200 seeds failed. After the fix none of 800 did, over pauses, cuts, kills and power loss, with and without `keys: silent`.
 
 ## Fix
 

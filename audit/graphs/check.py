@@ -52,7 +52,7 @@ def wrong_verdicts(batch: Batch) -> Iterator[str]:
         earliest_close = end + (OUTAGE_LATENESS_S if batch.backlog else LATENESS_S)
         latest_close = end + (OUTAGE_LATENESS_S if batch.source == "readings" else LATENESS_S)
         if reason and (reason != "late" or batch.received < earliest_close - CLOCK_ERROR_S):
-            yield f"{row}, sent at {batch.sent:.1f}, was {reason} at {batch.received:.1f}; it had until {earliest_close}"
+            yield f"{row}, sent at {batch.sent:.1f}, was {reason} at {batch.received:.1f}, before {earliest_close}"
         if not reason and batch.sent > latest_close + CLOCK_ERROR_S:
             yield f"{row} was saved though sent at {batch.sent:.1f}"
 

@@ -141,6 +141,19 @@ class EarlyCloseTest {
     }
 
     @Test
+    void aNewHomeKeepsItsBacklogWheneverItsFirstBatchComes() {
+        long first = run(20, 800);
+        for (int ms = 0; ms < 1_000; ms++) {
+            var _ = stream.start(readings(first, HOMES + ms, HOMES + ms + 1));
+            stream.host.simulation().runFor(1);
+        }
+        stream.host.simulation().runFor(100);
+
+        drain(first + 1, slide(), HOMES, HOMES + 1_000);
+        Replay.check(stream, 0);
+    }
+
+    @Test
     void aHealthyHomeThatLosesAReadingIsNeverWithheld() {
         run(10, 800);
         run(1, 795);

@@ -90,7 +90,7 @@ public final class EarlyCloses implements EarlyBlocks {
         SilentHold hold = present();
         Homes homes = new Homes(store.schema());
         for (int row = 0; hold != null && row < readings.size(); row++) {
-            hold.meet(homes.of(readings, row));
+            hold.meet(homes.of(readings, row), hold.through());
         }
     }
 

@@ -124,11 +124,11 @@ public final class SilentHold {
         return has(slide) && spells.keySet().longStream().noneMatch(home -> awaits(home, slide));
     }
 
-    /** Call it for the home of each new key. */
-    public void meet(long home) {
+    /** Call it for the home of each new key. If that is new too, the slides up to the given one stay open for it. */
+    public void meet(long home, long last) {
         if (known.add(home)) {
             Spell spell = begin(home, after + 1);
-            spell.last = through;
+            spell.last = last;
             spell.gainedAtMs = UNDECIDED;
         }
     }

@@ -326,7 +326,8 @@ final class Judge {
         }
         SilentHold hold = knownId == HashKeyTable.ABSENT ? early.present() : null;
         if (hold != null) {
-            hold.meet(homes.of(keys, id));
+            // The leader may have chosen the next slide's open homes already.
+            hold.meet(homes.of(keys, id), hold.through() + (version >= Formats.NEWCOMERS_NEXT_SLIDE ? 1 : 0));
         }
         if (readings == null) {
             readings = store.openOrStart(slide);

@@ -13,7 +13,7 @@ class SilentHoldTest {
         SilentHold child = new SilentHold(100, LongOpenHashSet.of(1));
         for (long slide = 101; slide <= 104; slide++) {
             if (slide == 103) {
-                parent.meet(3);
+                parent.meet(3, parent.through());
             }
             parent.closeNext(LongList.of(), LongList.of(), 0);
             child.closeNextFor(parent.closedFor(slide), 0);
