@@ -76,7 +76,7 @@ final class Convoy {
         ReadingBatch all = new ReadingBatch(head.readings().schema(), 0);
         all.addRows(head.readings());
         followers.forEach(follower -> all.addRows(follower.readings()));
-        CompletableFuture<Verdicts> outcome = save.apply(Parcel.chunkOf(all));
+        CompletableFuture<Verdicts> outcome = save.apply(OpenRows.chunkOf(all));
         int first = head.rows();
         for (Member follower : followers) {
             follower.attempted(share(outcome, first, follower.readings().size()));

@@ -240,7 +240,7 @@ final class Round implements Sender {
                 failure = cause;
             }
         }
-        Chunk chunk = Parcel.chunkOf(readings.select(IntStream.range(from, to).toArray()));
+        Chunk chunk = OpenRows.chunkOf(readings.select(IntStream.range(from, to).toArray()));
         return new Parcel.Attempt(stream, chunk, verdicts.build(to - from), failure);
     }
 
