@@ -45,6 +45,7 @@ class MqttSessionsTest {
     private final FakeSessions sessions = gateway.sessions;
     private final List<AutoCloseable> open = new ArrayList<>();
     private MqttVersion version = MqttVersion.MQTT_5;
+    private String clientId = "plug";
     private MqttClient client;
 
     @BeforeEach
@@ -75,7 +76,7 @@ class MqttSessionsTest {
         asked.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, cleanStart ? 0 : 3600));
         client.send(MqttMessageBuilders.connect()
                 .protocolVersion(version)
-                .clientId("plug")
+                .clientId(clientId)
                 .cleanSession(cleanStart)
                 .properties(asked)
                 .build());
@@ -244,6 +245,35 @@ class MqttSessionsTest {
         sendConnect(true);
         client.publish(1, "timed", "7,1,1");
         expect(MqttMessageType.CONNACK);
+        expect(MqttMessageType.PUBACK);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MQTT_3_1_1", "MQTT_5"})
+    void aClientWithNoIdIsServedWhileTheSessionsAreDown(MqttVersion spoken) throws IOException {
+        version = spoken;
+        clientId = "";
+        assertACleanClientIsServedWhileTheSessionsAreDown();
+        client.publish(2, "meter", "2,1");
+        expectNoAnswerYet();
+        sessions.beforeCommit = _ -> completedFuture(null);
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only its group knows whether it has a session to end",
+            withExceptions = AssertionError.class)
+    void soIsACleanClientWithAnId() throws IOException {
+        assertACleanClientIsServedWhileTheSessionsAreDown();
+    }
+
+    private void assertACleanClientIsServedWhileTheSessionsAreDown() throws IOException {
+        sessions.beforeCommit = _ -> CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        sendConnect(true);
+        assertThat(client.read()).isInstanceOf(MqttConnAckMessage.class);
+        client.publish(1, "timed", "7,1,1");
         expect(MqttMessageType.PUBACK);
     }
 

@@ -86,7 +86,10 @@ final class ClientSession {
      * wrongly that there is none, a client drops its messages or sends them as new.
      */
     CompletableFuture<@Nullable Opened> begin() {
-        if (device.isFleeting() && !publisher.anyMappingStamps()) {
+        if (device.isFleeting() && device.namedByUs) {
+            // Its id is new, so it has no session to end.
+            return CompletableFuture.completedFuture(null);
+        } else if (device.isFleeting() && !publisher.anyMappingStamps()) {
             // A mapping that has gone may have left it a session.
             publisher.endings.owe(connection.client(), opening(false), loop);
             return CompletableFuture.completedFuture(null);

@@ -61,6 +61,7 @@ final class Device {
     final Devices.Name name;
     final Role role;
     final boolean version5;
+    final boolean namedByUs;
     final boolean cleanStart;
     final long sessionExpiryMs;
     final KeyOrder keyOrder = new KeyOrder();
@@ -79,7 +80,6 @@ final class Device {
     /** What must follow the CONNACK, since a client need not wait for that. Null once it is sent. Changed on the loop. */
     private volatile @Nullable List<MqttMessage> held = new ArrayList<>(0);
 
-    private final boolean namedByUs;
     private final boolean wantsReasons;
     private final long itsMaxPacketBytes;
 
