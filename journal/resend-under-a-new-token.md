@@ -21,3 +21,21 @@ The sessions of 0.3.0 lie in other groups. A connection looks there first, stays
 **Not covered.** A device that goes back to its old token within a day finds that session as it left it, and an independent test of this fix lost a pulse that way. The same packets come from two devices that share an id, of which the first resends; there the pulse must not count. That case is marked in `MqttTokensTest`. An old connection is not shut out by one with another token. A token that changes at the very upgrade finds no session.
 
 **Tests.** `MqttTokensTest` replaces a test of the names alone. Three of its cases fail without the copy. The first script counts 1.
+
+## Going back to a token
+
+The claim above was too wide. A second device with the same id does not release a message that it never sent, so the two histories differ.
+
+**Fix.** Each message now records the turn of the connection that carried it, which orders it across tokens with no clock. A release also frees the same id and content in the client's other sessions, from their next connection on, unless a later turn carried it. A session that is taken up again copies what later turns left unreleased.
+
+| option | why not |
+| --- | --- |
+| Replace the session with a copy of the last, at every change of token | Two sleeping meters with one id and their own tokens would overwrite each other's messages. 0.3.0 counts them exactly. |
+| Copy every message that the session lacks | A released one comes back from the other session, and swallows the next equal reading. |
+| Order them by the group's age | A late close moves a session's time on, and steps in one commit share it. |
+
+**Cost.** A number for each unreleased message. A holder of an ingest token who knows a device's id can release a message while that device is away, and its resend then counts twice. That token could send the same reading anyway.
+
+**Left.** A device leaves a PUBREC unreleased, starts clean with another token, and returns to the first with an equal pulse. That is byte for byte a second device that starts clean, followed by the first one's resend. The counts must be 2 and 1. We keep 1, or any token could clean another's session. `aNewPulseCountsAfterACleanStartWithAnotherToken` is marked.
+
+**Tests.** In `MqttTokensTest`, both cases of going back failed before, and so did the meter that takes any of three tokens at each connection. `twoMetersThatShareAnIdButNotATokenAreEachCountedExactly` guards the other side.

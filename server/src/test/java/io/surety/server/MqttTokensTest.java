@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,8 +50,12 @@ class MqttTokensTest {
         var access = NodeSecrets.read(own).clients();
         Files.writeString(
                 own.resolve("tokens.sha256"),
-                "ingest %s\ningest %s\nadmin %s\n"
-                        .formatted(access.holderOf("old"), access.holderOf("new"), access.holderOf("admin")));
+                "ingest %s\ningest %s\ningest %s\nadmin %s\n"
+                        .formatted(
+                                access.holderOf("old"),
+                                access.holderOf("new"),
+                                access.holderOf("third"),
+                                access.holderOf("admin")));
         server = Server.start(gateway, NodeSecrets.read(own).clients(), HOST, 0, 0, 0);
         tls = Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.INGEST))
                 .tls()
@@ -81,7 +86,11 @@ class MqttTokensTest {
     }
 
     private MqttClient pulse(MqttClient client, int countedAfterwards) throws IOException {
-        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        return pulse(client, "1,1", countedAfterwards);
+    }
+
+    private MqttClient pulse(MqttClient client, String payload, int countedAfterwards) throws IOException {
+        client.publishAgain(1, EXACTLY_ONCE, "meter", payload);
         assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBREC);
         assertThat(gateway.saved).hasSize(countedAfterwards);
         return client;
@@ -100,10 +109,56 @@ class MqttTokensTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no token may change another's session", withExceptions = AssertionError.class)
     void aNewPulseCountsAfterGoingBackToTheOldToken() throws IOException {
         pulse(connect("old", false, false), 1).close();
         release(connect("new", false, true));
+        pulse(connect("old", false, true), 2);
+    }
+
+    @Test
+    void aResendCountsOnceAfterGoingBackToTheOldToken() throws IOException {
+        connect("old", false, false).close();
+        pulse(connect("new", false, true), 1).close();
+        release(pulse(connect("old", false, true), 1));
+        pulse(connect("new", false, true), 2);
+    }
+
+    @Test
+    void aMeterThatTakesAnyTokenAtEachConnectionIsCountedExactly() throws IOException {
+        Random random = new Random(1);
+        MqttClient client = connect("old", false, false);
+        for (int pulses = 1; pulses <= 30; pulses++) {
+            do {
+                client = connectSomeTimes(pulse(client, pulses), random);
+            } while (random.nextBoolean());
+            release(client);
+            client = connectSomeTimes(client, random);
+        }
+    }
+
+    private MqttClient connectSomeTimes(MqttClient present, Random random) throws IOException {
+        MqttClient client = present;
+        while (random.nextBoolean()) {
+            client = connect(List.of("old", "new", "third").get(random.nextInt(3)), false, true);
+        }
+        return client;
+    }
+
+    @Test
+    void twoMetersThatShareAnIdButNotATokenAreEachCountedExactly() throws IOException {
+        for (int counted = 0; counted < 6; counted += 2) {
+            MqttClient first = pulse(connect("old", false, counted > 0), counted + 1);
+            pulse(connect("new", false, true), "2,1", counted + 2);
+            release(counted == 2 ? first : pulse(connect("old", false, true), counted + 2));
+            release(pulse(connect("new", false, true), "2,1", counted + 2));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "no token may clean another's session", withExceptions = AssertionError.class)
+    void aNewPulseCountsAfterACleanStartWithAnotherToken() throws IOException {
+        pulse(connect("old", false, false), 1).close();
+        connect("new", true, false).close();
         pulse(connect("old", false, true), 2);
     }
 

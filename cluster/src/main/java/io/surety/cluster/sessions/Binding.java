@@ -30,9 +30,10 @@ final class Binding {
 
     final long digest;
 
-    /** The connection that last carried it, and its number there. */
+    /** The connection that last carried it, that one's turn, and its number there. */
     long nonce;
 
+    long turn;
     long number;
 
     /** That of the last step by which that connection bound it. */
@@ -51,7 +52,7 @@ final class Binding {
     boolean settled;
     String keptFor = "";
 
-    /** Whether the client has since been told that there is no session. */
+    /** Whether the client has since been told that there is no session, or has released it with another token. */
     boolean orphaned;
 
     /** No row has two. */
@@ -72,8 +73,9 @@ final class Binding {
         return received || answered == Answered.HOLDING_THE_ID;
     }
 
-    void passTo(Connection connection, Packet packet) {
+    void passTo(Connection connection, long itsTurn, Packet packet) {
         nonce = connection.nonce();
+        turn = itsTurn;
         number = packet.number();
         received = mayHaveBeenReceived();
         answered = Answered.NOTHING;
@@ -151,7 +153,13 @@ final class Binding {
                 .putSigned(leftAtMs)
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
-        Doubt.CODEC.list().write(out.putString(keptFor), doubts);
+        Doubt.CODEC.list().write(out.putString(keptFor).putSigned(turn), doubts);
+    }
+
+    Binding copy() {
+        ByteWriter out = new ByteWriter();
+        write(out);
+        return read(new ByteReader(out.finish()), Format.CURRENT);
     }
 
     static Binding read(ByteReader in, Format format) {
@@ -167,6 +175,7 @@ final class Binding {
         binding.orphaned = in.getBoolean();
         binding.stamps = List.copyOf(SessionCalls.stamps(format).read(in));
         binding.keptFor = format.addedText(in);
+        binding.turn = format.added(in, 0);
         binding.doubts = format == Format.FIRST
                 ? List.of()
                 : List.copyOf(Doubt.CODEC.list().read(in));

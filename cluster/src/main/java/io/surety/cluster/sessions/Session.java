@@ -13,6 +13,7 @@ import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -154,7 +155,7 @@ final class Session {
     void bind(Packet packet, Binding binding, @Nullable Doubt added, long nowMs) {
         drop(packet.id());
         if (!binding.isCarriedBy(connection, packet)) {
-            binding.passTo(connection, packet);
+            binding.passTo(connection, turn, packet);
         }
         if (added != null) {
             binding.add(added);
@@ -209,11 +210,33 @@ final class Session {
         }
     }
 
-    void release(Release release) {
+    /** @param ofClient its sessions with all tokens */
+    void release(Release release, Collection<Session> ofClient) {
         Binding binding = bindings.get(release.packetId());
         if (binding != null && (binding.nonce != connection.nonce() || binding.number <= release.throughNumber())) {
             drop(release.packetId());
+            for (Session other : ofClient) {
+                Binding twin = other.get(release.packetId());
+                // It goes only with the next connection, since no token may harm a client that is still there.
+                if (twin != null && twin.digest == binding.digest && twin.turn <= turn) {
+                    twin.received = true;
+                    twin.orphaned = true;
+                }
+            }
         }
+    }
+
+    /** Takes on the messages that the client has since sent with another token. They displace none that may be resent. */
+    void catchUpWith(Session other, long nowMs) {
+        other.bindings.forEach((packetId, later) -> {
+            Binding own = bindings.get(packetId);
+            if (later.turn > turn && (own == null || own.orphaned || own.digest == later.digest)) {
+                Binding copy = later.copy();
+                copy.leftAtMs = nowMs;
+                bindings.put(packetId, copy);
+            }
+        });
+        weigh();
     }
 
     /** Takes a connection's last word, which holds even if a later one has been made. */

@@ -124,11 +124,15 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     private void changeToken(Open open, long maxBytes) {
         Connection next = open.connection();
         Session last = sessions.turnTo(next);
-        if (last != null
-                && sessions.of(next) == null
-                && open.mayResume()
-                && last.isResumable(ageMs)
-                && hasRoomFor(next, maxBytes)) {
+        if (last == null || !open.mayResume() || !last.isResumable(ageMs) || !hasRoomFor(next, maxBytes)) {
+            return;
+        }
+        Session own = sessions.of(next);
+        if (own != null) {
+            bytes -= own.bytes();
+            own.catchUpWith(last, ageMs);
+            bytes += own.bytes();
+        } else {
             Session heir = last.copy();
             heir.setAside = false;
             heir.connection =
@@ -250,7 +254,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
                 return bind(session, bind, maxBytes);
             }
             case Answer answer -> session.answer(answer);
-            case Release release -> session.release(release);
+            case Release release -> session.release(release, sessions.ofClient(connection.client()));
             case Close close -> {
                 session.close(connection.nonce(), close.answeredThroughNumber(), ageMs);
                 if (close.expiryMs() != Close.SAME_EXPIRY) {

@@ -2,13 +2,21 @@ package io.surety.cluster.sessions;
 
 import io.surety.api.MqttSessions.Connection;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A group's sessions, by client and token. That of a client's last token can be found by the client alone. */
+/** A group's sessions, by client and token. */
 final class SessionTable {
-    private final Map<Long, Session> byKey = new LinkedHashMap<>();
+    private record Key(long client, long token) {
+        Key(Connection connection) {
+            this(connection.client(), connection.token());
+        }
+    }
+
+    private final NavigableMap<Key, Session> byKey =
+            new TreeMap<>(Comparator.comparingLong(Key::client).thenComparingLong(Key::token));
 
     /** Removing from it removes from the table. */
     Collection<Session> all() {
@@ -17,36 +25,28 @@ final class SessionTable {
 
     @Nullable
     Session of(Connection connection) {
-        Session last = byKey.get(connection.client());
-        return last != null && last.connection.token() == connection.token() ? last : byKey.get(asideKey(connection));
+        return byKey.get(new Key(connection));
+    }
+
+    /** One for each token that it has used. */
+    Collection<Session> ofClient(long client) {
+        return byKey.subMap(new Key(client, Long.MIN_VALUE), true, new Key(client, Long.MAX_VALUE), true)
+                .values();
     }
 
     void add(Session session) {
-        session.setAside |= byKey.containsKey(session.connection.client());
-        byKey.put(session.setAside ? asideKey(session.connection) : session.connection.client(), session);
+        byKey.put(new Key(session.connection), session);
     }
 
     /** Makes a connection's token its client's last. Gives the session of the one that was, if that is another. */
     @Nullable
     Session turnTo(Connection connection) {
-        Session last = byKey.get(connection.client());
-        if (last != null && last.connection.token() == connection.token()) {
-            return null;
+        Session last = null;
+        for (Session session : ofClient(connection.client())) {
+            boolean other = session.connection.token() != connection.token();
+            last = other && !session.setAside ? session : last;
+            session.setAside = other;
         }
-        move(connection.client(), true);
-        move(asideKey(connection), false);
         return last;
-    }
-
-    private void move(long key, boolean aside) {
-        Session session = byKey.remove(key);
-        if (session != null) {
-            session.setAside = aside;
-            add(session);
-        }
-    }
-
-    private static long asideKey(Connection connection) {
-        return connection.client() ^ connection.token();
     }
 }
