@@ -38,12 +38,13 @@ public final class ControlCalls {
     /** What the cluster is to survive from now on. */
     public record Survive(Redundancy redundancy, Request request) {}
 
-    /** Nodes to remove, and how many had been removed when that was found safe. Null if they are banned already. */
-    public record Remove(List<String> nodes, @Nullable Integer removedBefore) {
-        public static Remove ordered(List<String> nodes) {
-            return new Remove(nodes, null);
-        }
-    }
+    /**
+     * Nodes to remove.
+     *
+     * @param removedBefore how many had been removed when that was found safe. Null if they are banned already.
+     * @param losing the groups that have lost the logs of a majority
+     */
+    public record Remove(List<String> nodes, @Nullable Integer removedBefore, List<String> losing) {}
 
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}

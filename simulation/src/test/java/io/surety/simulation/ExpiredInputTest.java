@@ -59,7 +59,6 @@ class ExpiredInputTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the clock goes back with the control log", withExceptions = SuretyException.class)
     void aWholePartitionTakesRowsBeforeItsManualClockIsSetAgain() {
         start(JOIN);
         lose(2, 0, 1);
@@ -100,9 +99,7 @@ class ExpiredInputTest {
     }
 
     private void advanceTo(long second) {
-        for (String stream : List.of("homes", "readings")) {
-            grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(stream, (START + second) * 1000));
-        }
+        grid.advance(START + second, "homes", "readings");
         grid.run(10);
     }
 }

@@ -124,6 +124,13 @@ final class Grid {
                         .toList());
     }
 
+    /** Sets manual clocks to an epoch second. */
+    void advance(long second, String... names) {
+        for (String name : names) {
+            simulation.await(cluster.gateway(contact()).advanceClock(name, second * 1000));
+        }
+    }
+
     void run(int seconds) {
         simulation.runFor(seconds * 1_000L);
         simulation.requireNoHalt();

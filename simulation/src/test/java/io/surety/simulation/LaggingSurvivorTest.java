@@ -30,7 +30,6 @@ class LaggingSurvivorTest {
                     "$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + WINDOW + "' SECOND)");
 
     private Grid grid = new Grid(1, 5);
-    private long lostAt;
 
     /** The first three nodes are the control nodes. */
     @ParameterizedTest
@@ -40,7 +39,6 @@ class LaggingSurvivorTest {
         long from = now() - 5;
         grid.cluster.machine(lagging).kill();
         grid.run(15);
-        lostAt = now();
         TwoLostNodes.loseAndRecover(grid, lagging, emptied, removed);
         grid.run(35);
         grid.cluster.awaitServing();
@@ -61,16 +59,12 @@ class LaggingSurvivorTest {
                         .toList());
     }
 
-    /** Readings of seconds that were still open at the loss are given up by the removal's reply, and have no label. */
     private void assertSumIsTrue(JsonNode result) {
         long end = result.get("window_end").asLong();
-        if (end < lostAt - Grid.LATENESS_SECONDS - 1 || end > lostAt + WINDOW + 1) {
-            assertThat(sumOf(Grid.rowsOf(result).stream()))
-                    .as("%s", result)
-                    .isEqualTo(sumOf(grid.streams.get("readings").stream()
-                            .filter(row -> (Long) row.get("ts") >= (end - WINDOW) * 1000
-                                    && (Long) row.get("ts") < end * 1000)));
-        }
+        assertThat(sumOf(Grid.rowsOf(result).stream()))
+                .as("%s", result)
+                .isEqualTo(sumOf(grid.streams.get("readings").stream()
+                        .filter(row -> (Long) row.get("ts") >= (end - WINDOW) * 1000 && (Long) row.get("ts") < end * 1000)));
     }
 
     private static long sumOf(Stream<Map<String, Object>> rows) {
@@ -93,9 +87,7 @@ class LaggingSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no mark shows which of a table's seconds had closed",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "a gap covers the lost seconds, and a change outlives them", withExceptions = AssertionError.class)
     void aJoinHasAGapWhereItsTableHasLostAChange() {
         assertThat(joinAfterItsTableLostAChange().get("quality").has("gap")).isTrue();
     }
@@ -106,11 +98,11 @@ class LaggingSurvivorTest {
         grid.apply("tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, " + terms + "}}");
         grid.apply("tasks:\n" + TASKS.substring(TASKS.indexOf("  joined:"), TASKS.indexOf("  early:")));
         long start = 1_700_000_000;
-        advance(start, "homes", "readings");
+        grid.advance(start, "homes", "readings");
         grid.send("homes", List.of(Map.of("ts", start * 1000, "home", 17L, "feeder", "north")));
         grid.send("readings", List.of(Map.of("ts", (start + 20) * 1000, "home", 17L, "a", 1L)));
         grid.run(3);
-        advance(start + 6, "homes", "readings");
+        grid.advance(start + 6, "homes", "readings");
         grid.run(5);
         int lagging = grid.cluster.indexOf(Collections.min(grid.cluster.status(0).streams().stream()
                 .filter(stream -> stream.name().equals("homes"))
@@ -122,14 +114,14 @@ class LaggingSurvivorTest {
         grid.cluster.machine(lagging).kill();
         grid.send("homes", List.of(Map.of("ts", (start + 7) * 1000, "home", 17L, "feeder", "south")));
         grid.run(8);
-        advance(start + 10, "homes");
+        grid.advance(start + 10, "homes");
         grid.run(15);
 
         TwoLostNodes.loseAndRecover(grid, lagging, 3, 4);
         // Only the replicas that ran all along are left to answer.
         grid.cluster.machine(lagging).kill();
         grid.run(3);
-        advance(start + 30, "homes", "readings");
+        grid.advance(start + 30, "homes", "readings");
 
         return grid.results("joined", start + 25, start + 25).getFirst();
     }
@@ -155,12 +147,6 @@ class LaggingSurvivorTest {
         grid.silent = _ -> now() % 2 == 0;
         grid.goLive();
         grid.run(30);
-    }
-
-    private void advance(long second, String... streams) {
-        for (String stream : streams) {
-            grid.simulation.await(grid.cluster.gateway(grid.contact()).advanceClock(stream, second * 1000));
-        }
     }
 
     private long now() {

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 public final class CarriedMap {
     private CarriedMap() {}
 
-    public static Draft draft(ControlState logged, ControlState newest, List<String> lost, long nowMs) {
+    public static Draft draft(ControlState logged, ControlState newest, List<String> lost, List<String> losing, long nowMs) {
         ClusterMap map = newest.map();
         boolean missed = map.version() > logged.map().version();
         Draft draft = new Draft(
@@ -29,12 +29,17 @@ public final class CarriedMap {
                                 newest.clocks(),
                                 marks(logged, newest),
                                 newest.attendance(),
-                                newest.settled(),
+                                newest.settled(), logged.closed(),
                                 newest.webhooks())
                         : logged,
                 nowMs);
         draft.skipVersionsThrough(newest.version());
         draft.setUnreachable(lost);
+        if (newest.version() > logged.version()) {
+            // A partition that has logged a later time takes nothing until its clock is there again.
+            newest.clocks().forEach(draft::setClock);
+        }
+        Mending.labelLostMajorities(draft, losing);
         List<TaskEntry> stranded = new ArrayList<>();
         List<VertexEntry> fed = draft.map().vertices().stream()
                 .filter(vertex -> canGoOn(draft, vertex))
@@ -43,7 +48,6 @@ public final class CarriedMap {
             if (missed) {
                 stream.counts().forEach(counts -> keepIfBoundariesAreForgotten(draft, counts, newest));
             }
-            labelMissedSlides(draft, stream, newest);
             stranded.addAll(leaveSpentSlides(draft, stream, newest));
         }
         Graph graph = new Graph(draft.map());
@@ -88,33 +92,6 @@ public final class CarriedMap {
         marks.putAll(logged.marks());
         marks.keySet().retainAll(newest.marks().keySet());
         return marks;
-    }
-
-    /**
-     * The marks that would show a partition to have lost closed slides are going back too, so it is taken to have. Under
-     * the wall clock it may also have gone on until now, unheard by any node that is left. A manual clock goes back instead.
-     */
-    private static void labelMissedSlides(Draft draft, StreamEntry stream, ControlState newest) {
-        ControlState carried = draft.state();
-        boolean live = stream.definition().wallClock() && !stream.derived();
-        long now = live ? StreamSchema.slideOf(draft.clusterTimeMs()) : Long.MIN_VALUE;
-        long floor = Math.max(
-                stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
-        long from = Long.MAX_VALUE;
-        long to = now;
-        for (PartitionEntry partition : stream.partitions()) {
-            List<String> replicas = partition.placement().replicas();
-            long closed = carried.knownClosed(stream, partition, Map.of());
-            boolean missed = closed < newest.knownClosed(stream, partition, Map.of());
-            if (2 * replicas.stream().filter(draft.unreachable()::contains).count() > replicas.size()
-                    && (missed || (live && closed < partition.through() && !partition.pending()))) {
-                from = Math.min(from, Math.max(Math.max(floor, partition.after()), closed));
-                to = missed ? Math.max(now, newest.settledThrough(stream.id())) : to;
-            }
-        }
-        if (from < to) {
-            Mending.labelAsLost(draft, stream, from, to, from);
-        }
     }
 
     /** Such counts cannot be computed again, but they were safe. */

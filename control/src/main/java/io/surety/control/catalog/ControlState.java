@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param clocks the manual clocks, by stream id
  * @param marks by feed family
  * @param settled by stream id, the slide up to which its value-range boundaries are final
+ * @param closed by stream id, a slide that all its partitions were seen to have closed, on more disks than may be lost
  */
 public record ControlState(
         long version,
@@ -31,10 +32,12 @@ public record ControlState(
         SortedMap<String, Mark> marks,
         Attendance attendance,
         SortedMap<Long, Long> settled,
+        SortedMap<Long, Long> closed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WebhookEntry> webhooks) {
     public ControlState {
         webhooks = Objects.requireNonNullElse(webhooks, List.of());
         attendance = Objects.requireNonNullElse(attendance, Attendance.FULL);
+        closed = Objects.requireNonNullElseGet(closed, TreeMap::new);
     }
 
     /** A later state, without its map if the receiver has that already. */
@@ -45,10 +48,11 @@ public record ControlState(
             SortedMap<String, Mark> marks,
             Attendance attendance,
             SortedMap<Long, Long> settled,
+            SortedMap<Long, Long> closed,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WebhookEntry> webhooks) {
         /** The whole state, given its map. */
         public ControlState with(ClusterMap whole) {
-            return new ControlState(version, whole, clocks, marks, attendance, settled, webhooks);
+            return new ControlState(version, whole, clocks, marks, attendance, settled, closed, webhooks);
         }
 
         /** Whether it was drafted on a state. Only a resumption skips versions. */
@@ -95,7 +99,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 Backups.NONE);
-        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), List.of());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), new TreeMap<>(), List.of());
     }
 
     /** The founding state with the members and control nodes that were last heard of, for a node that has stored no other. */
@@ -111,7 +115,7 @@ public record ControlState(
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
         return new Update(
-                version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled, webhooks);
+                version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled, closed, webhooks);
     }
 
     public ControlState apply(Update update) {
@@ -127,9 +131,9 @@ public record ControlState(
                 webhooks.stream().map(WebhookEntry::definition).toList());
     }
 
-    /** With another cluster's nodes. */
+    /** With another cluster's nodes, on whose disks nothing has been seen yet. */
     ControlState with(ClusterMap other) {
-        return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, webhooks);
+        return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, new TreeMap<>(), webhooks);
     }
 
     /** For a started stream. It only grows, and is always past the clock as of this state's commit. */
@@ -188,8 +192,8 @@ public record ControlState(
     }
 
     /**
-     * A slide that a partition is known to have closed, since counts or rows that were made from it are safe. It says
-     * nothing of a derived stream, which makes a lost slide again.
+     * A slide that a partition is known to have closed: it was seen to, or counts or rows that were made from it are safe.
+     * It says nothing of a derived stream, which makes a lost slide again.
      *
      * @param decidedClosed by task id, a slide that its results show to be closed. The marks trail those.
      */
@@ -197,7 +201,16 @@ public record ControlState(
         if (stream.derived()) {
             return Long.MIN_VALUE;
         }
-        long closed = Long.MIN_VALUE;
+        long closed = everClosed(stream, partition, decidedClosed);
+        // A removal has given those up, and their results say so.
+        long givenUp =
+                Math.min(map.backups().waivedThrough(stream.id()), map.backups().givenUpThrough(stream.id()));
+        return closed > Math.max(givenUp, partition.after()) ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
+    }
+
+    /** The same, even if that slide has been given up since, or is another partition's. */
+    long everClosed(StreamEntry stream, PartitionEntry partition, Map<Long, Long> decidedClosed) {
+        long closed = closed().getOrDefault(stream.id(), Long.MIN_VALUE);
         for (CountsEntry counts : stream.counts()) {
             long safe = markOf(FeedId.counts(counts.id(), 0)).safe();
             closed = safe > counts.start() ? Math.max(closed, safe) : closed;
@@ -215,10 +228,7 @@ public record ControlState(
             closed =
                     vertex.vertex().readsBlocks() && safe > vertex.startAt(partition) ? Math.max(closed, safe) : closed;
         }
-        // A removal has given those up, and their results say so.
-        long givenUp =
-                Math.min(map.backups().waivedThrough(stream.id()), map.backups().givenUpThrough(stream.id()));
-        return closed > Math.max(givenUp, partition.after()) ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
+        return closed;
     }
 
     /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */

@@ -42,6 +42,7 @@ public final class Draft {
     private final List<ClusterStatus.Decision> decisions;
     private final SortedMap<Long, ManualClock> clocks;
     private final SortedMap<String, Mark> marks;
+    private final SortedMap<Long, Long> closed;
     private final List<String> draining;
     private final List<Resumption> resumptions;
     private List<String> unreachable = List.of();
@@ -73,6 +74,8 @@ public final class Draft {
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
         marks = new TreeMap<>(base.marks());
+        closed = new TreeMap<>(base.closed());
+        closed.keySet().retainAll(streams.keySet());
         draining = new ArrayList<>(map.draining());
         resumptions = new ArrayList<>(map.resumptions());
         attendance = base.attendance();
@@ -109,7 +112,7 @@ public final class Draft {
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
         return new ControlState(
-                version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled, webhooks());
+                version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled, new TreeMap<>(closed), webhooks());
     }
 
     public long newId() {
@@ -333,7 +336,7 @@ public final class Draft {
     }
 
     private ControlState withClocks() {
-        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled(), base.webhooks());
+        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled(), closed, base.webhooks());
     }
 
     /** The last slide whose boundaries an owner may already rely on. */
@@ -371,6 +374,13 @@ public final class Draft {
                 feed.family(),
                 new Mark(floor, safe),
                 (old, _) -> old.advance(Math.min(floor, backups.highestFloor(feed.family())), safe));
+    }
+
+    /** See {@link ControlState#closed}. */
+    public void noteClosed(StreamEntry stream, long slide) {
+        if (!stream.derived() && slide > stream.origin()) {
+            closed.merge(stream.id(), slide, Math::max);
+        }
     }
 
     /** Has a family's replicas compute the slides past one, where they lack them. */

@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import io.surety.protocol.StreamSchema;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
@@ -59,8 +60,35 @@ public final class Mending {
         }
     }
 
+    /**
+     * Gives a gap to each stream with a partition that has lost most of its logs. Those may have gone on until now, unheard by
+     * any node that is left. If the last copy also lacks slides that were known to be closed, {@link #mend} finds that later.
+     */
+    static void labelLostMajorities(Draft draft, List<String> groups) {
+        ControlState state = draft.state();
+        for (StreamEntry stream : state.map().startedStreams()) {
+            long floor = Math.max(stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
+            long now = stream.definition().wallClock()
+                    ? StreamSchema.slideOf(draft.clusterTimeMs())
+                    : draft.dueThrough(stream);
+            long from = Long.MAX_VALUE;
+            long to = Long.MIN_VALUE;
+            for (PartitionEntry partition : stream.partitions()) {
+                long whole = Math.max(Math.max(floor, partition.after()), state.everClosed(stream, partition, Map.of()));
+                long last = Math.min(now, partition.through());
+                if (groups.contains(stream.groupOf(partition.number())) && whole < last) {
+                    from = Math.min(from, whole);
+                    to = Math.max(to, last);
+                }
+            }
+            if (from < to && !stream.derived()) {
+                labelAsLost(draft, stream, from, to, stream.origin());
+            }
+        }
+    }
+
     /** Gives a stream a gap, and all that are derived from it. */
-    static void labelAsLost(Draft draft, StreamEntry stream, long from, long to, long openAfter) {
+    private static void labelAsLost(Draft draft, StreamEntry stream, long from, long to, long openAfter) {
         Graph graph = new Graph(draft.map());
         for (StreamEntry each : graph.map().startedStreams()) {
             if (each.equals(stream) || graph.streamsBehind(each).contains(stream)) {

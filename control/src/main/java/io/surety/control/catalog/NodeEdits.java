@@ -50,7 +50,7 @@ public final class NodeEdits {
     }
 
     /** Takes how many nodes had been removed when the groups were seen to outlive these, or null if it is too late to refuse. */
-    public static void remove(Draft draft, List<String> ids, @Nullable Integer removedBefore) {
+    public static void remove(Draft draft, List<String> ids, @Nullable Integer removedBefore, List<String> losing) {
         ClusterMap map = draft.map();
         if (map.removed().containsAll(ids)) {
             return;
@@ -65,6 +65,7 @@ public final class NodeEdits {
             // Whatever only that node held is given up, although other nodes may have seen it.
             draft.resume(Generation.lowestAt(draft.clusterTimeMs()), true);
         }
+        Mending.labelLostMajorities(draft, losing);
         strikeOff(draft, ids);
     }
 

@@ -134,7 +134,7 @@ public final class Controller {
     }
 
     public CompletableFuture<Long> remove(ControlCalls.Remove order) {
-        return editMembers(draft -> NodeEdits.remove(draft, order.nodes(), order.removedBefore()));
+        return editMembers(draft -> NodeEdits.remove(draft, order.nodes(), order.removedBefore(), order.losing()));
     }
 
     public CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {

@@ -115,7 +115,7 @@ final class Edits {
                                 base.clocks(),
                                 base.marks(),
                                 base.attendance(),
-                                base.settled(),
+                                base.settled(), base.closed(),
                                 base.webhooks())),
                         edit.version,
                         Async.expected(refusal)));

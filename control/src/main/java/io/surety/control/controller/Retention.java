@@ -53,12 +53,10 @@ final class Retention {
                         draft.dueThrough(stream)
                                 - Math.ceilDiv(stream.definition().retainMs(), 1000));
             }
+            long closed = survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions());
+            draft.noteClosed(stream, closed);
             // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
-            blocksFloor = Math.min(
-                    blocksFloor,
-                    Math.max(
-                            Long.MIN_VALUE + MARGIN_SLIDES,
-                            survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions())));
+            blocksFloor = Math.min(blocksFloor, Math.max(Long.MIN_VALUE + MARGIN_SLIDES, closed));
             blocksFloor = Math.min(blocksFloor, edges.after(FeedId.blocks(stream.id(), 0)));
             for (TaskEntry task : map.tasksOf(stream.id())) {
                 long needed = Math.min(recorder.needsAfter(task), edges.after(FeedId.results(task.id())));

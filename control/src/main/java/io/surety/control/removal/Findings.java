@@ -42,8 +42,9 @@ public record Findings(
      *
      * @param electors the control nodes that must accept it before they can choose a controller; none if there is one
      * @param givesUp a sentence for each group that may lose something
+     * @param losing the groups that have lost the logs of a majority
      */
-    public record Plan(List<String> electors, List<String> givesUp) {}
+    public record Plan(List<String> electors, List<String> givesUp, List<String> losing) {}
 
     /** A node that the controller keeps out, or that knows a later state than the chosen one, has no copy to offer. */
     public static Findings of(
@@ -80,12 +81,13 @@ public record Findings(
     /** Throws a refusal, which is retryable if more answers could lift it. */
     public Plan plan() {
         if (hasController && map.removed().containsAll(leaving)) {
-            return new Plan(List.of(), List.of());
+            return new Plan(List.of(), List.of(), List.of());
         }
         requireStopped();
         NodeEdits.requireCopiesWithout(map, leaving);
         List<String> electors = hasController ? List.of() : electors();
         List<String> givesUp = new ArrayList<>();
+        List<String> losing = new ArrayList<>();
         for (Part part : Part.allOf(map)) {
             List<String> others = staying(part.placement().replicas());
             if (isTouched(part.placement().hosts()) && others.stream().noneMatch(witnesses::containsKey)) {
@@ -93,9 +95,13 @@ public record Findings(
             }
             if (part.started() && part.group() != null) {
                 lossOf(part.title(), part.group(), part.placement()).ifPresent(givesUp::add);
+                List<String> voters = votersOf(part.group(), part.placement());
+                if (isTouched(voters) && 2 * withoutLogs(voters, part.group()).size() > voters.size()) {
+                    losing.add(part.group());
+                }
             }
         }
-        return new Plan(electors, givesUp);
+        return new Plan(electors, givesUp, losing);
     }
 
     public List<String> emptied() {
@@ -183,11 +189,7 @@ public record Findings(
         if (2 * left.size() <= voters.size()) {
             throw NodeEdits.wouldStrand(leaving, voters, title);
         }
-        // An emptied node joins the cluster long before its replicas are refilled, so each log must speak for itself.
-        List<String> lost = voters.stream()
-                .filter(node -> !left.contains(node)
-                        || (witnesses.containsKey(node) && logOf(node, group).isEmpty()))
-                .toList();
+        List<String> lost = withoutLogs(voters, group);
         String goesOn = furthest(group, placement)
                 .map(node -> ", and goes on from the copy on " + node)
                 .orElse("");
@@ -201,6 +203,15 @@ public record Findings(
                 ? Optional.empty()
                 : Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " still held, if "
                         + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
+    }
+
+    /** An emptied node joins the cluster long before its replicas are refilled, so each log must speak for itself. */
+    private List<String> withoutLogs(List<String> voters, String group) {
+        List<String> left = staying(voters);
+        return voters.stream()
+                .filter(node -> !left.contains(node)
+                        || (witnesses.containsKey(node) && logOf(node, group).isEmpty()))
+                .toList();
     }
 
     /** The map says where a group should be. Only its logs say who votes, and a removed node may still be a voter. */

@@ -1,5 +1,6 @@
 package io.surety.control.removal;
 
+import io.surety.control.ControlCalls;
 import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
@@ -13,16 +14,23 @@ import java.util.stream.Stream;
  *
  * @param newest the latest control state that a surviving node knew. The surviving logs may end before it.
  * @param emptied the nodes on empty directories, which cannot found a group that is made before they join
+ * @param losing see {@link Findings.Plan}
  */
-public record Order(List<String> nodes, ControlState newest, List<String> emptied) {
+public record Order(List<String> nodes, ControlState newest, List<String> emptied, List<String> losing) {
     public Order {
         emptied = Objects.requireNonNullElse(emptied, List.of());
+        losing = Objects.requireNonNullElse(losing, List.of());
+    }
+
+    /** For a controller that did not need this order to be elected. */
+    public ControlCalls.Remove asCall() {
+        return new ControlCalls.Remove(nodes, null, losing);
     }
 
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
     public ControlState.Update applyTo(ControlState logged, long nowMs, long random) {
         Draft draft = CarriedMap.draft(
-                logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), nowMs);
+                logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), losing, nowMs);
         NodeEdits.strikeOff(draft, nodes);
         draft.resume(random, true);
         return draft.state().since(logged.version());

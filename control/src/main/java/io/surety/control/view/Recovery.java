@@ -67,7 +67,7 @@ final class Recovery {
         if (order != null && (!following || state.version() > order.newest().version())) {
             // There is a controller. If it has not made the removal, it did not need it.
             if (isBanned(order) && !state.map().removed().containsAll(order.nodes())) {
-                ControlCalls.Remove rest = ControlCalls.Remove.ordered(order.nodes());
+                ControlCalls.Remove rest = order.asCall();
                 Async.when(
                         loop, control.ask(ControlCalls.REMOVE_NODES, rest, ControlView.PATIENCE_MS), _ -> {}, _ -> {});
             } else {

@@ -131,11 +131,12 @@ final class Removals {
         Findings findings = planned.findings;
         List<String> nodes = findings.leaving();
         List<String> electors = planned.plan.electors();
+        Order order = new Order(nodes, planned.state, findings.emptied(), planned.plan.losing());
         ControlCalls.Remove removal = electors.isEmpty()
-                ? new ControlCalls.Remove(nodes, findings.map().removed().size())
-                : ControlCalls.Remove.ordered(nodes);
+                ? new ControlCalls.Remove(nodes, findings.map().removed().size(), order.losing())
+                : order.asCall();
         CompletableFuture<List<Boolean>> accepted =
-                tell(electors, Recovery.ACCEPT, new Order(nodes, planned.state, findings.emptied()));
+                tell(electors, Recovery.ACCEPT, order);
         CompletableFuture<List<Boolean>> banned = Async.then(loop, accepted, _ -> tell(electors, Recovery.BAN, nodes));
         CompletableFuture<Long> committed = Async.recover(
                 loop,

@@ -57,7 +57,7 @@ final class StateTree {
                             update.clocks(),
                             update.marks(),
                             update.attendance(),
-                            update.settled(),
+                            update.settled(), update.closed(),
                             update.webhooks());
         }
     }
