@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A reader that asks for a slide only once it is overdue does not wait long at a replica that is further behind. */
@@ -39,7 +38,6 @@ class LateReadersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it inherits the lead, and is then excused", withExceptions = AssertionError.class)
     void orToAStallOfAllWorkersThatBeginsWithItsOwn() {
         IntStream.range(0, NODES).forEach(behind -> {
             long worstMs = worstDelayMs(grid -> IntStream.range(0, NODES)

@@ -17,6 +17,7 @@ public final class Resignations {
     private static final long LONGEST_REST_MS = 60_000;
 
     private long trialEndMs;
+    private long excusedSinceMs;
     private long excusedUntilMs;
     private long episodeEndMs;
     private long restMs;
@@ -29,12 +30,18 @@ public final class Resignations {
 
     void foundSlow(long nowMs) {
         if (nowMs < trialEndMs) {
+            excusedSinceMs = isExcused(nowMs) ? excusedSinceMs : trialEndMs - TRIAL_MS;
             excusedUntilMs = nowMs + EXCUSED_MS;
         }
     }
 
     boolean isExcused(long nowMs) {
         return nowMs < excusedUntilMs;
+    }
+
+    /** When it inherited the lead that its slowness is blamed on. */
+    long excusedSinceMs() {
+        return excusedSinceMs;
     }
 
     /** A node that is slow again soon after it got the lead back waits longer each time before it takes it. */
