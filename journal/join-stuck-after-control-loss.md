@@ -9,3 +9,5 @@
 **Found on the way, and open.** If the map had not changed during the lag, manual clocks go back with the log. A whole partition is then ahead of its clock, and answers 503 until that is set again. Carrying the newest clocks would cure it, but would also close seconds whose lost readings can now be sent again. There was no time to weigh that.
 
 **Test.** `ExpiredInputTest`, with a marked case for the clock.
+
+The clocks are [now carried](clock-behind-its-partition.md).

@@ -16,3 +16,5 @@ That covers the first case of each. Their other cases, and the bugs below, are n
 - **B46.** Holding back new keys in a child that is still importing only moves the threshold, unless it starts at 194,303. Under a manual clock it would also stall the sender that has to move the clock. The [lease](imports-past-the-key-limit.md) is still the way. `ImportedKeysTest`.
 - **J26.** Nodes would have to keep a deleted stream's counts until the record has them. `RecordTest`.
 - **J45 and J53** got no new attempt, for want of time.
+
+Three of these were fixed later: [the clean stop](group-newer-than-a-clean-stop.md), [a deleted stream's refusals](refusals-of-a-deleted-stream.md) and [the stalled heir](heir-that-never-worked.md).

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ public final class Refusals {
 
     private final ConcurrentMap<Kind, Count> counts = new ConcurrentSkipListMap<>();
     private volatile SortedMap<Long, String> streams = new TreeMap<>(Map.of(NO_STREAM, ""));
+    private volatile Set<Long> deleted = Set.of();
     private volatile Supplier<CompletableFuture<Boolean>> saver = () -> CompletableFuture.completedFuture(false);
 
     /** Says how counts reach the disk. The future never fails. */
@@ -62,12 +64,17 @@ public final class Refusals {
         return saver.get();
     }
 
-    /** Takes the catalog's stream names, by id, and forgets the counts of deleted streams. */
+    /** Takes the ids of the deleted streams whose counts the record still takes. */
+    public void keepDeleted(Set<Long> ids) {
+        deleted = Set.copyOf(ids);
+    }
+
+    /** Takes the catalog's stream names, by id, and forgets the counts of deleted streams that are not to be kept. */
     public void setStreams(Map<Long, String> names) {
         SortedMap<Long, String> known = new TreeMap<>(names);
         known.put(NO_STREAM, "");
         streams = known;
-        counts.keySet().removeIf(kind -> !streams.containsKey(kind.streamId));
+        counts.keySet().removeIf(kind -> !isKept(kind));
     }
 
     /** Names by id, {@link #NO_STREAM} among them. */
@@ -109,6 +116,15 @@ public final class Refusals {
         return counts.values().stream()
                 .filter(count -> streams.containsKey(count.kind.streamId))
                 .toList();
+    }
+
+    /** With those of the streams that were lately deleted, which the record may lack. */
+    public List<Count> countsToRecord() {
+        return counts.values().stream().filter(count -> isKept(count.kind)).toList();
+    }
+
+    private boolean isKept(Kind kind) {
+        return streams.containsKey(kind.streamId) || deleted.contains(kind.streamId);
     }
 
     private void add(long streamId, Unit unit, String reason, long count, String detail) {

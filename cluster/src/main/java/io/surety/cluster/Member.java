@@ -73,6 +73,7 @@ final class Member {
     private long standbyVersion = -1;
     private boolean sweptDisk;
     private boolean warm;
+    private boolean leaving;
     private long settledAtMs;
 
     Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
@@ -115,8 +116,11 @@ final class Member {
                             .flatMap(stream -> stream.partitions().stream())
                             .anyMatch(PartitionEntry::pending)));
         });
-        control.onChange(() -> refusals.setStreams(
-                control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
+        control.onChange(() -> {
+            refusals.keepDeleted(control.map().history().deletedNames().keySet());
+            refusals.setStreams(
+                    control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name)));
+        });
         control.onChange(this::followController);
         this.gathers = Gathers.host(services);
         formation.onChange(_ -> placeControlReplica());
@@ -129,6 +133,12 @@ final class Member {
 
     NodeServices services() {
         return services;
+    }
+
+    /** Ends its part in its groups, and takes none in any that is made from now on. */
+    CompletableFuture<Boolean> leave() {
+        leaving = true;
+        return links().consensus().leave().thenCombine(control().joining().leave(), (_, _) -> true);
     }
 
     /** Refuses unless this node may save and serve. */
@@ -218,7 +228,9 @@ final class Member {
     private void followController() {
         ControlState state = services.control().state();
         placeControlReplica();
-        replicas.update(state);
+        if (!leaving) {
+            replicas.update(state);
+        }
         services.links()
                 .consensus()
                 .setCold(state.map().nodes().stream()
@@ -230,7 +242,7 @@ final class Member {
             standbyVersion = state.map().version();
             services.links().peers().setStandby(state.map().partnersOf(address.id()));
         }
-        if (!sweptDisk) {
+        if (!sweptDisk && !leaving) {
             sweptDisk = true;
             sweep();
             awaitCatchUp(false);

@@ -89,11 +89,7 @@ public final class Node implements Gateway {
 
     /** Tells its peers that it is about to stop, so that it can start again while one of them is down. */
     public CompletableFuture<Boolean> leave() {
-        return Async.call(
-                loop,
-                () -> member == null
-                        ? CompletableFuture.completedFuture(false)
-                        : member.links().consensus().leave().thenApply(_ -> true));
+        return Async.call(loop, () -> member == null ? CompletableFuture.completedFuture(false) : member.leave());
     }
 
     @Override

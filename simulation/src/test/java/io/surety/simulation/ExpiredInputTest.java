@@ -6,12 +6,10 @@ import io.surety.api.ClusterStatus;
 import io.surety.api.Gateway;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
-import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of five nodes are lost, and a third lagged so far that their work cannot be done again. Its tasks begin afresh. */
 class ExpiredInputTest {

@@ -21,6 +21,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -121,6 +122,21 @@ final class Grid {
                                 "f" + random.nextInt(FEEDERS),
                                 Map.of("region", "r" + random.nextInt(2))))
                         .limit(random.nextInt(2))
+                        .toList());
+    }
+
+    /** Gives every key of both tables a new row. */
+    void rewriteTables() {
+        long nowMs = simulation.nowMs();
+        send(
+                "homes",
+                LongStream.range(0, HOMES)
+                        .mapToObj(home -> Map.<String, Object>of("ts", nowMs, "home", home, "feeder", "f1", "fuse", 1L))
+                        .toList());
+        send(
+                "feeders",
+                IntStream.range(0, FEEDERS)
+                        .mapToObj(feeder -> Map.<String, Object>of("ts", nowMs, "feeder", "f" + feeder, "region", "r0"))
                         .toList());
     }
 

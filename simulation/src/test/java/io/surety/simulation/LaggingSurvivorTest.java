@@ -64,7 +64,8 @@ class LaggingSurvivorTest {
         assertThat(sumOf(Grid.rowsOf(result).stream()))
                 .as("%s", result)
                 .isEqualTo(sumOf(grid.streams.get("readings").stream()
-                        .filter(row -> (Long) row.get("ts") >= (end - WINDOW) * 1000 && (Long) row.get("ts") < end * 1000)));
+                        .filter(row ->
+                                (Long) row.get("ts") >= (end - WINDOW) * 1000 && (Long) row.get("ts") < end * 1000)));
     }
 
     private static long sumOf(Stream<Map<String, Object>> rows) {
@@ -87,7 +88,9 @@ class LaggingSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a gap covers the lost seconds, and a change outlives them", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a gap covers the lost seconds, and a change outlives them",
+            withExceptions = AssertionError.class)
     void aJoinHasAGapWhereItsTableHasLostAChange() {
         assertThat(joinAfterItsTableLostAChange().get("quality").has("gap")).isTrue();
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Two replicas are lost of a partition that no task reads directly. The control nodes keep their majority. */
 class LostSecondsTest {
@@ -51,6 +52,33 @@ class LostSecondsTest {
         assertThat(gapAt(12)).containsExactly(5L, 9L);
     }
 
+    /** The third replica is only cut off, so it has no doubt of its own disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLiveGapReachesReadingsThatWereSentAhead(boolean removedFirst) {
+        start("streams: " + HOMES.replace("10m, clock: manual", "1m") + "}}");
+        addTask("SELECT COUNT(*) AS a FROM " + window("homes") + " GROUP BY window_end");
+        grid.run(10);
+        int third = thirdReplica();
+        grid.simulation.network().isolate(grid.cluster.machine(third).address());
+        grid.run(3);
+        long second = grid.simulation.nowMs() / 1000 + 55;
+        grid.send("homes", List.of(Map.of("ts", second * 1000, "home", 17L, "feeder", 2L)));
+        grid.run(5);
+        grid.simulation.schedule(1_000, grid.simulation.network()::healAll);
+        if (removedFirst) {
+            assertThat(TwoLostNodes.loseAndRemoveFirst(grid, third, 3, 4))
+                    .anyMatch(warning -> warning.contains("homes") && warning.contains("if n4 returns on an empty"));
+        } else {
+            TwoLostNodes.loseAndRecover(grid, third, 3, 4);
+        }
+        grid.run(40);
+
+        JsonNode result = grid.results("t", second + 5, second + 5).getFirst();
+        assertThat(Grid.rowsOf(result)).doesNotContain(Map.of("a", 1L));
+        assertThat(result.get("quality").has("gap")).as("%s", result).isTrue();
+    }
+
     private void start(String homes) {
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, " + TERMS + "}}");
         grid.apply(homes);
@@ -67,12 +95,7 @@ class LostSecondsTest {
         grid.run(3);
         advance(6, "homes", "readings");
         grid.run(5);
-        List<String> replicas = grid.cluster.status(0).streams().stream()
-                .filter(stream -> stream.name().equals("homes"))
-                .flatMap(stream -> stream.partitions().getFirst().replicas().stream())
-                .toList();
-        assertThat(replicas).contains("n4", "n5");
-        int third = grid.cluster.indexOf(Collections.min(replicas));
+        int third = thirdReplica();
         if (thirdLags) {
             grid.cluster.machine(third).kill();
         }
@@ -82,6 +105,15 @@ class LostSecondsTest {
         grid.run(secondsBeforeTheLoss);
         TwoLostNodes.loseAndRecover(grid, third, 3, 4);
         advance(30, "homes", "readings");
+    }
+
+    private int thirdReplica() {
+        List<String> replicas = grid.cluster.status(0).streams().stream()
+                .filter(stream -> stream.name().equals("homes"))
+                .flatMap(stream -> stream.partitions().getFirst().replicas().stream())
+                .toList();
+        assertThat(replicas).contains("n4", "n5");
+        return grid.cluster.indexOf(Collections.min(replicas));
     }
 
     private List<Long> gapAt(long second) {

@@ -20,8 +20,7 @@ class RandomGraphsTest {
     private RandomGraph graph;
 
     static LongStream seeds() {
-        String[] range = System.getProperty("surety.graphs", "1-4").split("-", -1);
-        return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[1]));
+        return Seeds.of("surety.graphs", "1-4");
     }
 
     /** Long enough for the floors to pass the tables' first rows. */

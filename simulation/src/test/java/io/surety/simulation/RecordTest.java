@@ -287,20 +287,47 @@ class RecordTest {
                 .containsExactly(tuple("s", Map.of("late", 10L)));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a deletion waits half a second for the nodes' counts",
-            withExceptions = AssertionError.class)
-    void aStreamThatIsDeletedWhileANodeIsPausedKeepsThatNodesRefusals() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStreamThatIsDeletedWhileANodeIsAwayKeepsThatNodesRefusals(boolean killed) {
         start(1, "wall");
         long id = simulation.await(cluster.gateway(0).route("s")).id();
         simulation.await(cluster.gateway(0).deleteTask("lasting"));
         simulation.await(cluster.gateway(0).deleteTask("fleeting"));
         run(5_000);
         int controller = controller();
-        refuseTen((controller + 1) % 3, id);
-        cluster.machine((controller + 1) % 3).pause(3_000);
+        int away = (controller + 1) % 3;
+        refuseTen(away, id);
+        if (killed) {
+            cluster.machine(away).kill();
+        } else {
+            cluster.machine(away).pause(3_000);
+        }
         simulation.await(cluster.gateway(controller).deleteStream("s"));
+
+        // No later start counts them again.
+        for (int round = 0; round < 3; round++) {
+            if (!cluster.machine(away).isUp()) {
+                cluster.restart(away);
+            }
+            run(10_000);
+            assertThat(record(0, HOUR_END).streams())
+                    .map(stream -> sum(stream.counts()))
+                    .containsExactly(10L);
+            cluster.machine(away).kill();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refusal is answered once one disk has it", withExceptions = AssertionError.class)
+    void refusalsOutliveTheirNodesDisk() {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        run(5_000);
+        refuseTen(1, id);
+        cluster.machine(1).powerLoss();
+        cluster.machine(1).disk().wipe();
+        cluster.restart(1);
         run(10_000);
 
         assertThat(record(0, HOUR_END).streams())

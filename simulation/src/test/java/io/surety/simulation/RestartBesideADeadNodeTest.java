@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine is dead and has not been removed, and the others are restarted. */
 class RestartBesideADeadNodeTest {
@@ -73,26 +73,57 @@ class RestartBesideADeadNodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a group that is newer than the stop has no farewell",
-            withExceptions = AssertionError.class)
     void aStreamThatIsAppliedDuringACleanStopDoesNotKeepTheNodeOut() {
-        cluster = new SimulatedCluster(1, 3);
-        cluster.simulation().runFor(5_000);
-        int leader = cluster.indexOf(cluster.status(0).controller());
-        int stopped = (leader + 1) % 3;
-        cluster.simulation().await(cluster.leave(stopped));
-        cluster.machine(stopped).powerLoss();
-        cluster.simulation()
-                .await(cluster.gateway(leader).apply(LiveCluster.manifest("partitions: 1", "t priority: 0"), false));
-        cluster.simulation().runFor(10_000);
-        cluster.machine((leader + 2) % 3).powerLoss();
+        int stopped = applyDuringACleanStop();
+
+        cluster.machine((stopped + 1) % 3).powerLoss();
         cluster.restart(stopped);
         cluster.simulation().runFor(30_000);
 
         assertThat(cluster.status(stopped).serving())
                 .as("%s", cluster.status(stopped).reasons())
                 .isTrue();
+    }
+
+    /** The two are no control nodes, so that only the new partitions' guards are left to hold it back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCleanStopVouchesOnlyForTheNextProcess(boolean anotherHasRun) {
+        cluster = new SimulatedCluster(1, 5);
+        cluster.simulation().runFor(5_000);
+        cluster.simulation()
+                .await(cluster.gateway(0)
+                        .apply(LiveCluster.manifest("partitions: 5\n    clock: manual", "t priority: 0"), false));
+        stop(3);
+        SimulatedDisk.Copy copy = cluster.machine(3).disk().copy();
+        cluster.simulation().await(cluster.gateway(0).advanceClock("readings", 1_700_000_000_000L));
+        if (anotherHasRun) {
+            cluster.restart(3);
+            cluster.awaitServing();
+            cluster.machine(3).powerLoss();
+            cluster.machine(3).disk().restore(copy);
+        }
+
+        cluster.machine(4).powerLoss();
+        cluster.restart(3);
+        cluster.simulation().runFor(20_000);
+
+        assertThat(cluster.status(3).serving())
+                .as("%s", cluster.status(3).reasons())
+                .isEqualTo(!anotherHasRun);
+    }
+
+    /** Returns the stopped node. The one before it is the controller. */
+    private int applyDuringACleanStop() {
+        cluster = new SimulatedCluster(1, 3);
+        cluster.simulation().runFor(5_000);
+        int leader = cluster.indexOf(cluster.status(0).controller());
+        int stopped = (leader + 1) % 3;
+        stop(stopped);
+        cluster.simulation()
+                .await(cluster.gateway(leader).apply(LiveCluster.manifest("partitions: 1", "t priority: 0"), false));
+        cluster.simulation().runFor(10_000);
+        return stopped;
     }
 
     private void start(int nodes, int contact) {
@@ -103,7 +134,7 @@ class RestartBesideADeadNodeTest {
     }
 
     private void stop(int node) {
-        live.simulation.await(cluster.leave(node));
+        cluster.simulation().await(cluster.leave(node));
         cluster.machine(node).powerLoss();
     }
 }

@@ -1,20 +1,39 @@
 package io.surety.simulation;
 
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The manual's steps for two machines that are lost for good. */
 final class TwoLostNodes {
     private TwoLostNodes() {}
 
-    static void loseAndRecover(Grid grid, int lagging, int emptied, int removed) {
+    /** Returns the epoch second in which the removal was asked for. */
+    static long loseAndRecover(Grid grid, int lagging, int emptied, int removed) {
+        lose(grid, emptied, removed);
+        supervise(grid, removed, 10);
+        long removedAt = grid.simulation.nowMs() / 1000;
+        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
+        supervise(grid, removed, 10);
+        grid.cluster.awaitServing();
+        return removedAt;
+    }
+
+    /** The steps in the other order, which needs a controller. Returns what the removal said might be lost. */
+    static List<String> loseAndRemoveFirst(Grid grid, int lagging, int emptied, int removed) {
+        lose(grid, emptied, removed);
+        grid.run(10);
+        List<String> warnings = grid.simulation.await(
+                grid.cluster.gateway(lagging).removeNodes(List.of(grid.cluster.id(removed)), false));
+        supervise(grid, removed, 10);
+        grid.cluster.awaitServing();
+        return warnings;
+    }
+
+    private static void lose(Grid grid, int emptied, int removed) {
         grid.nodesMayExit = true;
         grid.cluster.machine(emptied).powerLoss();
         grid.cluster.machine(emptied).disk().wipe();
         grid.cluster.machine(removed).kill();
-        supervise(grid, removed, 10);
-        grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
-        supervise(grid, removed, 10);
-        grid.cluster.awaitServing();
     }
 
     private static void supervise(Grid grid, int removed, int seconds) {

@@ -3,10 +3,8 @@ package io.surety.control.catalog;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
-import io.surety.protocol.StreamSchema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,7 +16,8 @@ import java.util.TreeMap;
 public final class CarriedMap {
     private CarriedMap() {}
 
-    public static Draft draft(ControlState logged, ControlState newest, List<String> lost, List<String> losing, long nowMs) {
+    public static Draft draft(
+            ControlState logged, ControlState newest, List<String> lost, List<String> losing, long nowMs) {
         ClusterMap map = newest.map();
         boolean missed = map.version() > logged.map().version();
         Draft draft = new Draft(
@@ -29,7 +28,8 @@ public final class CarriedMap {
                                 newest.clocks(),
                                 marks(logged, newest),
                                 newest.attendance(),
-                                newest.settled(), logged.closed(),
+                                newest.settled(),
+                                logged.closed(),
                                 newest.webhooks())
                         : logged,
                 nowMs);

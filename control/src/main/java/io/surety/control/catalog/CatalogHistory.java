@@ -6,7 +6,10 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +20,20 @@ import org.jspecify.annotations.Nullable;
  * @param membersKnownToAll how many of the first members every node has heard of
  * @param receipts of the newest {@link Request}s
  * @param forgottenThrough the version of the newest receipt that was dropped
+ * @param deleted the latest streams to go, oldest first. A node that was away may have yet to report their refusals.
  */
-public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> receipts, long forgottenThrough) {
+public record CatalogHistory(
+        long version, int membersKnownToAll, List<Receipt> receipts, long forgottenThrough, List<Deleted> deleted) {
     private static final int MAX_RECEIPTS = 256;
     private static final int MAX_CHANGES = 1_024;
+    private static final int MAX_DELETED = 64;
+
+    public CatalogHistory {
+        deleted = Objects.requireNonNullElse(deleted, List.of());
+    }
+
+    /** A stream or table that is gone. */
+    public record Deleted(long id, String name) {}
 
     /** What a request did, without the streams and tasks that it left as they were. */
     public record Receipt(
@@ -39,7 +52,7 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
     public record Refusal(ErrorCode code, String detail) {}
 
     static CatalogHistory empty(int members) {
-        return new CatalogHistory(0, members, List.of(), 0);
+        return new CatalogHistory(0, members, List.of(), 0, List.of());
     }
 
     /** Empty if the request, which was made after the given version, has not been carried out. */
@@ -85,14 +98,26 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
                 || kept.stream().mapToInt(Receipt::size).sum() > MAX_CHANGES) {
             forgotten = kept.removeFirst().version;
         }
-        return new CatalogHistory(version, membersKnownToAll, List.copyOf(kept), forgotten);
+        return new CatalogHistory(version, membersKnownToAll, List.copyOf(kept), forgotten, deleted);
+    }
+
+    /** By id. */
+    public Map<Long, String> deletedNames() {
+        return deleted.stream().collect(Collectors.toMap(Deleted::id, Deleted::name));
+    }
+
+    CatalogHistory without(StreamEntry stream) {
+        List<Deleted> latest = Stream.concat(deleted.stream(), Stream.of(new Deleted(stream.id(), stream.name())))
+                .skip(deleted.size() < MAX_DELETED ? 0 : 1)
+                .toList();
+        return new CatalogHistory(version, membersKnownToAll, receipts, forgottenThrough, latest);
     }
 
     CatalogHistory changedAt(long newVersion) {
-        return new CatalogHistory(newVersion, membersKnownToAll, receipts, forgottenThrough);
+        return new CatalogHistory(newVersion, membersKnownToAll, receipts, forgottenThrough, deleted);
     }
 
     CatalogHistory withMembersKnownToAll(int members) {
-        return new CatalogHistory(version, members, receipts, forgottenThrough);
+        return new CatalogHistory(version, members, receipts, forgottenThrough, deleted);
     }
 }

@@ -99,7 +99,8 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 Backups.NONE);
-        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), new TreeMap<>(), List.of());
+        return new ControlState(
+                0, map, new TreeMap<>(), new TreeMap<>(), Attendance.FULL, new TreeMap<>(), new TreeMap<>(), List.of());
     }
 
     /** The founding state with the members and control nodes that were last heard of, for a node that has stored no other. */
@@ -115,7 +116,14 @@ public record ControlState(
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
         return new Update(
-                version, map.version() > knownVersion ? map : null, clocks, marks, attendance, settled, closed, webhooks);
+                version,
+                map.version() > knownVersion ? map : null,
+                clocks,
+                marks,
+                attendance,
+                settled,
+                closed,
+                webhooks);
     }
 
     public ControlState apply(Update update) {

@@ -112,7 +112,14 @@ public final class Draft {
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
         return new ControlState(
-                version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), attendance, settled, new TreeMap<>(closed), webhooks());
+                version(),
+                map,
+                new TreeMap<>(clocks),
+                new TreeMap<>(marks),
+                attendance,
+                settled,
+                new TreeMap<>(closed),
+                webhooks());
     }
 
     public long newId() {
@@ -147,6 +154,8 @@ public final class Draft {
         if (!byRemoval) {
             // The whole cluster may have been stopped, and the first nodes to stop are not lost for that.
             attendance = attendance.withDown(Set.of(), clusterTimeMs);
+            // Its partitions may have been put back to earlier copies, on purpose.
+            closed.clear();
         }
     }
 
@@ -304,7 +313,10 @@ public final class Draft {
 
     public void removeStream(long id) {
         pushedBack.remove(id);
-        streams.remove(id);
+        StreamEntry gone = streams.remove(id);
+        if (gone != null && !gone.derived()) {
+            history = history.without(gone);
+        }
         catalogChanged();
         clocks.remove(id);
         dropUnusedMarks();
@@ -336,7 +348,8 @@ public final class Draft {
     }
 
     private ControlState withClocks() {
-        return new ControlState(version(), base.map(), clocks, marks, attendance, base.settled(), closed, base.webhooks());
+        return new ControlState(
+                version(), base.map(), clocks, marks, attendance, base.settled(), closed, base.webhooks());
     }
 
     /** The last slide whose boundaries an owner may already rely on. */

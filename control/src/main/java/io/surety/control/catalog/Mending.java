@@ -1,11 +1,12 @@
 package io.surety.control.catalog;
 
-import io.surety.protocol.StreamSchema;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -67,15 +68,19 @@ public final class Mending {
     static void labelLostMajorities(Draft draft, List<String> groups) {
         ControlState state = draft.state();
         for (StreamEntry stream : state.map().startedStreams()) {
-            long floor = Math.max(stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
-            long now = stream.definition().wallClock()
-                    ? StreamSchema.slideOf(draft.clusterTimeMs())
+            long floor = Math.max(
+                    stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
+            // A manual clock's open seconds wait for their readings to be sent again.
+            long reach = stream.definition().wallClock()
+                    ? StreamSchema.slideOf(
+                            draft.clusterTimeMs() + stream.schema().aheadMs())
                     : draft.dueThrough(stream);
             long from = Long.MAX_VALUE;
             long to = Long.MIN_VALUE;
             for (PartitionEntry partition : stream.partitions()) {
-                long whole = Math.max(Math.max(floor, partition.after()), state.everClosed(stream, partition, Map.of()));
-                long last = Math.min(now, partition.through());
+                long whole =
+                        Math.max(Math.max(floor, partition.after()), state.everClosed(stream, partition, Map.of()));
+                long last = Math.min(reach, partition.through());
                 if (groups.contains(stream.groupOf(partition.number())) && whole < last) {
                     from = Math.min(from, whole);
                     to = Math.max(to, last);
@@ -85,6 +90,34 @@ public final class Mending {
                 labelAsLost(draft, stream, from, to, stream.origin());
             }
         }
+    }
+
+    /**
+     * The same for a node that joins on an empty directory after a removal, which took it for a holder of its logs. A stream
+     * that has closed a later slide since has had them all copied.
+     */
+    public static void labelEmptied(Draft draft, String emptied) {
+        ControlState state = draft.state();
+        ClusterMap map = state.map();
+        List<String> groups = new ArrayList<>();
+        for (StreamEntry stream : map.startedStreams()) {
+            Long waived = map.backups().waived().get(stream.id());
+            if (waived == null || state.closed().getOrDefault(stream.id(), waived) > waived) {
+                continue;
+            }
+            for (PartitionEntry partition : stream.partitions()) {
+                List<String> replicas = partition.placement().replicas();
+                long whole = map.enrolments().stream()
+                        .filter(other ->
+                                replicas.contains(other.node()) && !other.node().equals(emptied))
+                        .filter(other -> other.whole().equals(other.latest()))
+                        .count();
+                if (replicas.contains(emptied) && 2 * whole < map.redundancy().voters()) {
+                    groups.add(stream.groupOf(partition.number()));
+                }
+            }
+        }
+        labelLostMajorities(draft, groups);
     }
 
     /** Gives a stream a gap, and all that are derived from it. */

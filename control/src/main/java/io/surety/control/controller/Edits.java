@@ -115,7 +115,8 @@ final class Edits {
                                 base.clocks(),
                                 base.marks(),
                                 base.attendance(),
-                                base.settled(), base.closed(),
+                                base.settled(),
+                                base.closed(),
                                 base.webhooks())),
                         edit.version,
                         Async.expected(refusal)));

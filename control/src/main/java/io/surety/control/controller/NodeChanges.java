@@ -68,10 +68,10 @@ final class NodeChanges {
         for (NodeRun.Ended run : earlier) {
             // After a crash loop, or on an empty or old disk, only their generations show which runs are new.
             reached |= last != null && !hasLast && run.generation() > last.generation();
-            // What was taken for a deleted stream has been forgotten.
+            // What was taken for a stream that is long gone has been forgotten.
             List<Refusals.Count> counts = run.refusals().stream()
                     .filter(count -> count.kind().streamId() == Refusals.NO_STREAM
-                            || map.stream(count.kind().streamId()).isPresent())
+                            || nameOf(count).isPresent())
                     .toList();
             if (reached) {
                 noteRefusals(Map.of(), counts);
@@ -110,12 +110,18 @@ final class NodeChanges {
         return refused.values().stream().map(this::addition).toList();
     }
 
+    private Optional<String> nameOf(Refusals.Count count) {
+        long id = count.kind().streamId();
+        return map.stream(id)
+                .map(StreamEntry::name)
+                .or(() -> Optional.ofNullable(map.history().deletedNames().get(id)));
+    }
+
     private Entry.Addition addition(Refusals.Count count) {
-        Optional<StreamEntry> stream = map.stream(count.kind().streamId());
+        Optional<String> name = nameOf(count);
         return new Entry.Addition(
-                Subject.ofStream(
-                        stream.map(StreamEntry::name).orElse(""), count.kind().unit()),
-                stream.map(StreamEntry::id).orElse(Refusals.NO_STREAM),
+                Subject.ofStream(name.orElse(""), count.kind().unit()),
+                name.isPresent() ? count.kind().streamId() : Refusals.NO_STREAM,
                 new Incident(nowMs, nowMs, count.kind().reason(), count.count(), count.detail()));
     }
 }

@@ -70,7 +70,7 @@ final class RefusalFile {
             return;
         }
         next = null;
-        NodeRun.Ended run = new NodeRun.Ended(generation.getAsLong(), refusals.counts());
+        NodeRun.Ended run = new NodeRun.Ended(generation.getAsLong(), refusals.countsToRecord());
         List<NodeRun.Ended> runs =
                 Stream.concat(earlier.stream(), Stream.of(run)).toList();
         if (runs.equals(written)) {

@@ -59,7 +59,7 @@ public final class Witness {
 
     public NodeRun report() {
         reportedAs = generation();
-        return new NodeRun(reportedAs, startedAtMs, refusals.counts(), List.copyOf(events), file.earlier());
+        return new NodeRun(reportedAs, startedAtMs, refusals.countsToRecord(), List.copyOf(events), file.earlier());
     }
 
     /** It can be raised until the node joins, but a run that the record may have seen must keep its name. */

@@ -4,6 +4,7 @@ import io.surety.api.NodeAddress;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.Enrolment;
+import io.surety.control.catalog.Mending;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.Resumption;
 import io.surety.control.catalog.Token;
@@ -11,6 +12,7 @@ import io.surety.control.lineage.JoinCalls.Admission;
 import io.surety.control.lineage.JoinCalls.Reply;
 import io.surety.control.lineage.JoinCalls.Request;
 import io.surety.control.lineage.JoinCalls.Verdict;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -38,12 +40,19 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
             return checked;
         }
         String node = request.node().id();
+        boolean emptied = directory.replacesAnother()
+                && !directory.hasJoined()
+                && !before.nodes().contains(request.node());
         NodeEdits.admit(draft, request.node(), whereNow);
+        if (emptied) {
+            Mending.labelEmptied(draft, node);
+        }
         // A removal may have given up the commit that listed it.
         Token wasWhole = directory.confirming(checked.listed()).lastConfirmed();
         Token whole = request.whole() ? offer : wasWhole;
         draft.put(new Enrolment(node, whole, offer, draft.version()));
         boolean sawMore = Standing.of(directory, node, before) == Standing.SAW_MORE;
+        Optional<Resumption> missed = Resumption.following(directory.seen().resumption(), before);
         return new Reply(
                 Verdict.GO_ON,
                 whole,
@@ -53,10 +62,11 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
                         sawMore ? draft.version() : firstVersionOf(directory, before, draft.version()),
                         Lineage.Seen.of(draft.map(), draft.version(), node),
                         sawMore,
-                        Resumption.following(directory.seen().resumption(), before)
-                                .map(Resumption::safe)
-                                .orElseGet(TreeMap::new),
-                        closed));
+                        missed.map(Resumption::safe).orElseGet(TreeMap::new),
+                        closed,
+                        missed.isPresent() || sawMore
+                                ? null
+                                : before.enrolmentOf(node).latest()));
     }
 
     private Verdict judge(Request request, ClusterMap map) {

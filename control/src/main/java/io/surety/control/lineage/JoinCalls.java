@@ -52,6 +52,7 @@ public final class JoinCalls {
      * @param sawMore whether the directory has seen states that were given up
      * @param shared by their owner's id, the slide up to which its counts and rows are of this history. If none is given, all are.
      * @param closed by task id, a slide that every partition has closed
+     * @param previous the token of the last process to join before it. Null if the control state may have gone back since.
      */
     public record Admission(
             long version,
@@ -59,7 +60,8 @@ public final class JoinCalls {
             Lineage.Seen seen,
             boolean sawMore,
             SortedMap<Long, Long> shared,
-            SortedMap<Long, Long> closed) {}
+            SortedMap<Long, Long> closed,
+            @Nullable Token previous) {}
 
     private JoinCalls() {}
 }

@@ -74,6 +74,7 @@ public final class Joining {
     private long followedVersion = -1;
     private CompletableFuture<Boolean> resumptionIsNoted = CompletableFuture.completedFuture(true);
     private volatile Map<Long, Long> closed = Map.of();
+    private volatile long actedThrough = Long.MAX_VALUE;
     private volatile String obstacle = WAITING;
     private volatile LongUnaryOperator shared = _ -> Long.MAX_VALUE;
 
@@ -125,6 +126,20 @@ public final class Joining {
     public boolean predates(long version) {
         Lineage lineage = directory.lineage();
         return lineage != null && version > lineage.firstVersion();
+    }
+
+    /** Whether no earlier process of this node can have acted on a version. Safe on any loop. */
+    public boolean isNewToThisRun(long version) {
+        return version > actedThrough;
+    }
+
+    /** Tells the next process that this one acts on no later state. */
+    public CompletableFuture<Boolean> leave() {
+        Lineage lineage = directory.lineage();
+        return lineage == null || !control.joined()
+                ? CompletableFuture.completedFuture(false)
+                : new CleanStop(lineage.newest(), control.state().version())
+                        .store(links.platform().disk());
     }
 
     /** The slide up to which the counts or rows that earlier runs left are of this history. Safe on any loop. */
@@ -246,6 +261,10 @@ public final class Joining {
                 ? _ -> Long.MIN_VALUE
                 : owner -> admission.shared().getOrDefault(owner, Long.MAX_VALUE);
         closed = admission.closed();
+        actedThrough = CleanStop.on(links.platform().disk())
+                .filter(stop -> stop.token().equals(admission.previous()))
+                .map(CleanStop::version)
+                .orElse(admission.version());
         if (admission.sawMore() && !comparison.passed()) {
             formation.forgetHistory();
         }

@@ -199,10 +199,15 @@ public record Findings(
         List<String> doubted = left.stream()
                 .filter(node -> logOf(node, group).filter(LogSummary::doubted).isPresent())
                 .toList();
-        return 2 * (lost.size() + doubted.size()) < voters.size()
+        String losesIf = title + " loses whatever only " + String.join(" and ", lost) + " still held, if ";
+        if (2 * (lost.size() + doubted.size()) >= voters.size()) {
+            return Optional.of(
+                    losesIf + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
+        }
+        List<String> down = silent(left);
+        return 2 * (lost.size() + doubted.size() + down.size()) < voters.size()
                 ? Optional.empty()
-                : Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " still held, if "
-                        + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
+                : Optional.of(losesIf + String.join(" or ", down) + " returns on an empty or old directory");
     }
 
     /** An emptied node joins the cluster long before its replicas are refilled, so each log must speak for itself. */

@@ -128,9 +128,9 @@ public final class ControlView implements FeedDirectory, Joining.Control {
         return state.version() >= joinVersion;
     }
 
-    /** Whether a version was committed during this run, so that no earlier run can have acted on it. */
+    /** Whether a version is so late that no earlier run can have acted on it. */
     public boolean newToThisRun(long version) {
-        return version > joinVersion;
+        return joining.isNewToThisRun(version);
     }
 
     /** Whether this directory has been in use since before a version. Called on the main loop. */

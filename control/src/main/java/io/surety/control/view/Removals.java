@@ -135,8 +135,7 @@ final class Removals {
         ControlCalls.Remove removal = electors.isEmpty()
                 ? new ControlCalls.Remove(nodes, findings.map().removed().size(), order.losing())
                 : order.asCall();
-        CompletableFuture<List<Boolean>> accepted =
-                tell(electors, Recovery.ACCEPT, order);
+        CompletableFuture<List<Boolean>> accepted = tell(electors, Recovery.ACCEPT, order);
         CompletableFuture<List<Boolean>> banned = Async.then(loop, accepted, _ -> tell(electors, Recovery.BAN, nodes));
         CompletableFuture<Long> committed = Async.recover(
                 loop,

@@ -57,7 +57,8 @@ final class StateTree {
                             update.clocks(),
                             update.marks(),
                             update.attendance(),
-                            update.settled(), update.closed(),
+                            update.settled(),
+                            update.closed(),
                             update.webhooks());
         }
     }

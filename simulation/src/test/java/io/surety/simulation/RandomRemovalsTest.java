@@ -1,0 +1,91 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Random joins and readers lose two machines beside a third that may lag, some after a restore or a split. Each result is
+ * held against a brute force, unless it has a gap. Set surety.removals to FIRST-LAST for other seeds.
+ */
+class RandomRemovalsTest {
+    /** Longer than any chain of the drawn windows. */
+    private static final int REACH_SECONDS = 25;
+
+    static LongStream seeds() {
+        return Seeds.of("surety.removals", "1-3");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyResultIsTrueOrHasAGap(long seed) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        Grid grid = new Grid(seed, 3 + Math.floorMod(seed, 3));
+        RandomGraph graph = new RandomGraph(grid, seed);
+        grid.declare("partitions: 2");
+        IntStream.range(0, 3).forEach(_ -> grid.apply(graph.addTask()));
+        grid.goLive();
+        grid.run(10);
+        long from = now(grid);
+        if (random.nextInt(3) == 0) {
+            grid.declare("partitions: 3");
+        }
+        grid.run(random.nextInt(20));
+        if (grid.cluster.size() == 3 && random.nextBoolean()) {
+            grid.restore(random.nextInt(5));
+            from = rewriteTables(grid);
+        }
+
+        List<Integer> nodes =
+                new ArrayList<>(IntStream.range(0, grid.cluster.size()).boxed().toList());
+        Collections.shuffle(nodes, random);
+        if (random.nextInt(4) > 0) {
+            grid.cluster.machine(nodes.get(0)).kill();
+        }
+        grid.run(random.nextInt(15));
+        long removedAt = TwoLostNodes.loseAndRecover(grid, nodes.get(0), nodes.get(1), nodes.get(2));
+        long healedAt = rewriteTables(grid);
+        grid.run(15);
+
+        for (var task : graph.tasks.entrySet()) {
+            List<JsonNode> results = grid.results(task.getKey(), from, healedAt + 6);
+            assertThat(hasGap(results.getLast())).as("%s", results.getLast()).isFalse();
+            for (JsonNode result : results) {
+                long end = result.get("window_end").asLong();
+                // A table's lost change outlives its gap: see LaggingSurvivorTest.
+                if (!hasGap(result) && (end <= removedAt || end > healedAt)) {
+                    assertThat(Grid.rowsOf(result))
+                            .as(
+                                    "seed %d, removal at %d: %s: %s",
+                                    seed, removedAt, result, task.getValue().sql())
+                            .containsExactlyInAnyOrderElementsOf(task.getValue().at(end));
+                }
+            }
+        }
+    }
+
+    /** Returns once no window reaches the tables as they were, with that second. */
+    private static long rewriteTables(Grid grid) {
+        grid.run(5);
+        grid.rewriteTables();
+        grid.run(REACH_SECONDS);
+        return now(grid);
+    }
+
+    private static boolean hasGap(JsonNode result) {
+        return result.get("quality").has("gap");
+    }
+
+    private static long now(Grid grid) {
+        return grid.simulation.nowMs() / 1000;
+    }
+}
