@@ -93,6 +93,21 @@ class ChangingTermsTest {
     }
 
     @Test
+    void aRefusalQuotesTheLatenessOfItsOwnSecond() {
+        long earlierMs = stream.clockMs();
+        change(new Timing(20_000, 10_000, 60_000, null));
+        stream.advance(30_000);
+        ReadingBatch batch = readings(earlierMs, 2);
+        batch.longs(0)[1] += 1_000;
+
+        assertThat(stream.send(batch).runs())
+                .extracting(Verdicts.Run::detail)
+                .containsExactly(
+                        "its second has closed; the stream's lateness is 5s for that second, and 20s only from a later one",
+                        "its second has closed; the stream's lateness is 20s");
+    }
+
+    @Test
     void aSavedReadingIsADuplicateUnderAShorterAhead() {
         ReadingBatch batch = readings(stream.clockMs() + 9_000, 1);
         stream.send(batch);

@@ -8,6 +8,7 @@ import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task on a derived stream closes its seconds when one on the stream itself does. */
 class DerivedLatenessTest {
@@ -64,6 +65,16 @@ class DerivedLatenessTest {
         assertThat(change("clock: manual, lateness: 1h, ahead: 1d")).isEqualTo(START + 502);
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
         assertThatBothKeepUp();
+    }
+
+    @Test
+    @ExpectedToFail(value = "new terms begin after every second that is in use", withExceptions = AssertionError.class)
+    void aLongerLatenessDoesNotWaitForOneReadingFarAhead() {
+        grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d") + BOTH);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
+        grid.send("readings", List.of(Map.of("ts", (START + 80_000) * 1000, "home", 1L, "plug", 1L, "a", 1L)));
+
+        assertThat(change("clock: manual, lateness: 1h, ahead: 1d")).isLessThan(START + 20);
     }
 
     /** Returns the first slide of the new terms. */

@@ -21,12 +21,13 @@ final class Details {
 
     final Timing timing;
     final String conflict;
-    final String late;
     final String forgotten;
     final String wrongPartition;
     final String tooManyKeys;
     private final StreamSchema schema;
     private final RowChecks checks;
+    private long lastLatenessMs = -1;
+    private String lastLate = "";
     private long lastDay = Long.MIN_VALUE;
     private String lastBeforeStart = "";
 
@@ -37,14 +38,25 @@ final class Details {
         String key = nameOf(schema.keyColumns().getFirst());
         conflict = "a reading with this " + (schema.sequenceColumn() < 0 ? "key and time" : "key, time and sequence")
                 + " is already saved with other values";
-        late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs())
-                + (timing.outage() == null
-                        ? ""
-                        : ", or up to " + duration(timing.outage().latenessMs()) + " for a second that is held");
         forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs()) + "), "
                 + Verdicts.MAY_HAVE_COUNTED;
         wrongPartition = key + ": the key does not belong to partition " + spec.partition();
         tooManyKeys = key + ": the key is new, and its partition already has " + HashKeyTable.MAX_KEYS + " keys in use";
+    }
+
+    /** @param latenessMs the second's own, which a change of the stream's may not have reached */
+    String late(long latenessMs) {
+        if (latenessMs != lastLatenessMs) {
+            lastLatenessMs = latenessMs;
+            lastLate = "its second has closed; the stream's lateness is " + duration(latenessMs)
+                    + (latenessMs == schema.latenessMs()
+                            ? ""
+                            : " for that second, and " + duration(schema.latenessMs()) + " only from a later one")
+                    + (timing.outage() == null
+                            ? ""
+                            : ", or up to " + duration(timing.outage().latenessMs()) + " for a second that is held");
+        }
+        return lastLate;
     }
 
     String badValue(ReadingBatch batch, int row) {

@@ -144,7 +144,7 @@ final class LateRows {
 
     private static String lateDetail(PartitionMachine machine, Details details, long slide, long clockMs) {
         if (!isForgotten(machine, slide, clockMs)) {
-            return details.late;
+            return details.late(machine.timetable().latenessMs(slide));
         }
         boolean misdated = slide <= machine.spec().streamOrigin() - YEAR_SECONDS;
         return misdated ? details.beforeStart((slide - 1) * 1000) : details.forgotten;

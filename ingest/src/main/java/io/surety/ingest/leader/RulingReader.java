@@ -65,6 +65,7 @@ final class RulingReader {
                     case BAD_VALUE -> false;
                     case FUTURE -> timesMs[i] == timesMs[i - 1];
                     case OVER_RATE -> slideOf(i) == slideOf(i - 1);
+                    case LATE -> latenessMsOf(i) == latenessMsOf(i - 1);
                     default -> true;
                 };
     }
@@ -87,7 +88,7 @@ final class RulingReader {
             case WRONG_PARTITION -> give(first, end, Verdict.INVALID, details.wrongPartition);
             case TOO_MANY_KEYS -> give(first, end, Verdict.INVALID, details.tooManyKeys);
             case CLOSED -> IntStream.range(first, end).forEach(closed::add);
-            case LATE -> give(first, end, Verdict.LATE, details.late);
+            case LATE -> give(first, end, Verdict.LATE, details.late(latenessMsOf(first)));
             case ELSEWHERE ->
                 IntStream.range(first, end).map(this::requestRowOf).forEach(receipt::handBack);
             case SENT_BACK ->
@@ -105,6 +106,10 @@ final class RulingReader {
 
     int requestRowOf(int i) {
         return requestRow.applyAsInt(ruling.rows()[i]);
+    }
+
+    private long latenessMsOf(int i) {
+        return machine.timetable().latenessMs(slideOf(i));
     }
 
     private long slideOf(int i) {
