@@ -117,3 +117,7 @@ A name counts for a zone if it was in force at that time, or in the season befor
 - `curl -d` drops line ends, so a body passed for a header, or with `skip=1` for a title. A header alone must stay a valid empty text. Rows that are run into it always bring a digit outside the columns' names, and that is the test.
 - A header with every name in quotes was always split at commas, since quotes counted as separators and made a tie. Semicolon and tab files of that kind were refused.
 - Naming gzip in a JSON refusal loaded a class whose library the Kafka plugin lacked, and a record that was not JSON ended its task. `b5a3630a` mended that.
+
+## A pipe cannot be read as a file is
+
+Two pipes have given `0.5` and `1.500`, and pause. One goes on with `0,5`, which puts the second row in doubt. The other never does, and its row must be sent within the lateness. No reader can serve both. Refusing `1.500` in every pipe would refuse each meter that writes three decimals. `MisreadTextTest.aPipeIsReadAsTheSameFileIs` stays marked.

@@ -10,6 +10,8 @@
 
 **Not chosen.** Reading `{..}{..}` on one line too: that refusal tells of dropped line ends, and keeps the whole line.
 
-**Undone in part.** At first a line that ended at a colon counted as cut too. An independent test of the fix showed that valid JSON was then refused, and its nested object saved in its place. That was worse, so a line that is cut just after a colon still hides further-indented ones (`norDoesOneThatWasCutAfterAColon`, marked).
+**Undone in part.** At first a line that ended at a colon counted as cut too. An independent test of the fix showed that valid JSON was then refused, and its nested object saved in its place. That was worse, and was taken out.
+
+**The next line decides.** Two whole objects under each other, with no comma between, are in no valid JSON. So if the line after the supposed value is such an object, at the same indent, the first line was cut, and the supposed value is read again as a row. Valid JSON never takes that path. If only one object follows, it is refused with the cut line, and shown in its text (`norDoesOneThatWasCutAfterAName`, `aNestedObjectIsNoRowThoughTheTextIsCutAfterIt`).
 
 **Test.** `RowShapesTest.indentedObjectsMayTouch` and `aCutLineHidesNoneThatAreIndentedFurther`.

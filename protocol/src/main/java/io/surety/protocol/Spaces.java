@@ -31,14 +31,11 @@ public final class Spaces {
     }
 
     public static String strip(String text) {
-        int from = 0;
-        int to = text.length();
-        while (from < to && isSpace(text.charAt(from))) {
-            from++;
+        if (!surround(text)) {
+            return text;
         }
-        while (to > from && isSpace(text.charAt(to - 1))) {
-            to--;
-        }
-        return text.substring(from, to);
+        char[] chars = text.toCharArray();
+        int from = skipSpaces(chars, 0, chars.length);
+        return text.substring(from, trimSpaces(chars, from, chars.length));
     }
 }

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -71,6 +72,11 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     private String firstLine = "";
     /** Whether the rest of a broken, indented object is being passed over. */
     private boolean skipping;
+
+    /** The last line, if it is an object that may be the value of a name on the line before, or a row after a cut. */
+    private byte @Nullable [] valueOrRow;
+
+    private int valueOrRowIndent;
 
     NdjsonReadings(InputStream in, RowBuilder rows, int bufferBytes) {
         buffer = new byte[bufferBytes];
@@ -255,11 +261,15 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         boolean more;
         do {
             more = nextLine();
+            if (valueOrRow != null) {
+                settle(valueOrRow);
+            }
             if (skipping && indent <= rowIndent && TOUCHING.matcher(lineText()).lookingAt()) {
                 start += indent + 1;
                 opensValue = true;
             }
-            boolean startsAnother = !more || (opensValue && (indent <= rowIndent || followsCutLine()));
+            boolean startsAnother =
+                    !more || (opensValue && (indent <= rowIndent || (!awaitsValue && followsCutLine())));
             if (!more && arrayLine > 0) {
                 throw new SuretyException(
                         ErrorCode.BAD_REQUEST, "the array that starts on line " + arrayLine + " never ends");
@@ -267,6 +277,10 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
                 endBrokenRow(NOT_WHOLE);
             }
             skipping &= !startsAnother;
+            if (awaitsValue && opensValue && followsCutLine()) {
+                valueOrRow = Arrays.copyOfRange(buffer, start, fed);
+                valueOrRowIndent = indent;
+            }
         } while (skipping);
         hadToken = false;
         drained = false;
@@ -277,15 +291,48 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         return more;
     }
 
-    /** Whether this is a whole object after a line that broke off among its members, and not the inside of that one. */
+    /** Another object right under it, with no comma between, shows that it was no value. It is then read again as a row. */
+    private void settle(byte[] lastLine) throws IOException {
+        valueOrRow = null;
+        if (!opensValue || indent != valueOrRowIndent || !looksWhole()) {
+            // If the row turns out broken, its text must show all that was refused.
+            firstLine += " " + new String(lastLine, StandardCharsets.UTF_8).strip();
+            return;
+        }
+        if (depth > 0) {
+            endBrokenRow(NOT_WHOLE);
+        }
+        skipping = false;
+        unread(lastLine);
+        line -= 2;
+        var _ = nextLine();
+    }
+
+    /** Makes these bytes, and then the present line, the next to be read. */
+    private void unread(byte[] bytes) {
+        int lack = bytes.length - start;
+        if (lack > 0) {
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length, end + lack));
+            System.arraycopy(buffer, start, buffer, start + lack, end - start);
+            start += lack;
+            end += lack;
+        }
+        start -= bytes.length;
+        System.arraycopy(bytes, 0, buffer, start, bytes.length);
+        fed = start;
+    }
+
+    /** Whether this is a whole object after a row's first line, which ended among its members. */
     private boolean followsCutLine() {
         return depth > 0
-                && !awaitsValue
                 && arrayLine == 0
                 && rowLine == line - 1
                 && !parser.streamReadContext().inArray()
-                && lineText().endsWith("}")
-                && count('{') == count('}');
+                && looksWhole();
+    }
+
+    private boolean looksWhole() {
+        return !midLine && lineText().endsWith("}") && count('{') == count('}');
     }
 
     private long count(char wanted) {

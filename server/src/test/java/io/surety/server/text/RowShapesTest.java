@@ -11,6 +11,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every row gets a verdict, and none is saved as another reading than was meant. */
 class RowShapesTest {
@@ -56,10 +56,30 @@ class RowShapesTest {
                 .containsExactly("invalid", "1000", "1000", "1000");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'ts':", "{'ts'", "{'ts':1,'more':{'a': "})
+    void norDoesOneThatWasCutAfterAName(String cut) throws IOException {
+        aCutLineHidesNoneThatAreIndentedFurther(cut);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void norDoManyWhereverTheBufferEnds(String end) throws IOException {
+        StringBuilder text = new StringBuilder();
+        List<String> expected = new ArrayList<>();
+        for (int cut = 1; cut < 200; cut++) {
+            String row = " {'ts':1,'id':1,'note':'" + "n".repeat(cut * 97) + "','load':%s}" + end;
+            text.append("{'ts':" + end + row.formatted(cut % 5 == 0 ? "oops" : cut) + row.formatted(-cut));
+            expected.addAll(List.of("invalid", cut % 5 == 0 ? "invalid" : cut + "000", -cut + "000"));
+        }
+        assertThat(read(NDJSON, text.toString())).isEqualTo(expected);
+    }
+
     @Test
-    @ExpectedToFail("the next line is taken for the missing value, and the rest for the same row")
-    void norDoesOneThatWasCutAfterAColon() throws IOException {
-        aCutLineHidesNoneThatAreIndentedFurther("{'ts':");
+    void aNestedObjectIsNoRowThoughTheTextIsCutAfterIt() throws IOException {
+        String cut = "{'ts':1,'id':1,'load':2,'previous':\n {'ts':1,'id':1,'load':1}\n";
+        assertThat(read(NDJSON, cut + "{'ts':1,'id':1,'load':3}\n" + cut))
+                .containsExactly("invalid", "3000", "invalid");
     }
 
     @Test
@@ -158,7 +178,7 @@ class RowShapesTest {
         if (schema.ofTable()) {
             series.stampWith(() -> 1_800_000_000_000L);
         }
-        Chunk chunk = series.open(0, text.content().open()).read(100);
+        Chunk chunk = series.open(0, text.content().open()).read(1000);
         String[] shown = new String[chunk.rows()];
         chunk.invalid()
                 .forEach(run -> shown[run.first()] = run.detail().contains(Chunk.TWO_WAYS) ? "doubt" : "invalid");
