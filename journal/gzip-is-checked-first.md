@@ -8,8 +8,14 @@
 
 **Fix.** `Inputs` inflates a file to its end before reading rows from it.
 
-**Not chosen.** Spooling a gzipped pipe: it may never end. Such a pipe keeps the fault, unless `--replay` is given. Up to the checksum, a damaged pipe and a sound live one can be the same bytes, and the live one needs its rows sent within the lateness. `LoadTest.norOfAPipe` is marked.
+**Not chosen.** Spooling a gzipped pipe: it may never end. Such a pipe keeps the fault, unless `--replay` is given. Up to the checksum, a damaged pipe and a sound live one can be the same bytes, and the live one needs its rows sent within the lateness. `LoadTest.norOfAPipeThatOutlastsThePatience` is marked.
 
 **Cost.** One more inflation of each gzipped file. Not measured.
 
 **Test.** `LoadTest.noRowOfAFileIsSentBeforeItsChecksumIsKnown`.
+
+## Pipes that end soon
+
+Most gzipped pipes are `cat` or a download, and end at once. `ReadAhead` holds such a pipe in memory for a fifth of the lateness, between 0.2 and 10 s, and up to 64 MB. If it has ended by then, it is checked as a file is (`LoadTest.norOfAPipe`).
+
+**Cost.** A live gzipped pipe's first rows wait that long. One that is cut off within that time now saves nothing, as a cut file does.

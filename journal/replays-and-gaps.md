@@ -15,3 +15,7 @@
 **Test.** `LoadTest.aLongWindowDoesNotSealTheRowsBeyondAGap` and `aTablesClockStartsAtItsOldestRow`.
 
 **Still open.** A replay seals the second of an `invalid` row in the middle of its file, so the corrected row is too late. The rows after it cannot be loaded without moving the clock past it. Loading nothing would cure that, but breaks the manual's "the rest are loaded", on which loads of real, dirty traces rely. `LoadTest.aReplaysInvalidRowCanBeCorrected` is marked.
+
+**Why no default serves both.** Two users give the same command the same file, with one bad row. One wants the results when it ends, as the manual's first example promises. The other will correct the row. Results are never revised, so a second that has one can take no further row. The command therefore loads the rest, and now says that a corrected row will be late and what to do. That row is refused aloud, and no answer is wrong.
+
+**The standing check.** `LoadTest.loadingTheRefusedRowsOfRandomHistoryGivesWhatOneLoadDoesAndLeavesThePresentOpen` does for a stream's replay what `RefusedFileTest` does for a table.

@@ -36,7 +36,9 @@ After a plain restart of all nodes, a killed load's last rows are therefore unkn
 
 The same test could not resume a load after `surety restore`, since notes are filed by cluster id. A load's id is random, so the loads that the cluster names are now looked for in the neighbouring directories too.
 
-**Cost.** Up to 2 kB in each update of the control state, for each stream that was replayed. Two or three more calls a load. Notes of version 2 are tied to nothing, and are believed unless the clock is behind them.
+**Cost.** Up to 2 kB in each update of the control state, for each stream that was replayed. Two or three more calls a load.
+
+**Older notes.** Those of versions 1 and 2 are tied to no history. They were believed unless the clock was behind them, so after a restore a missing row could be called a duplicate. A review of this journal listed that. Nothing in them can show a restore, so they now only excuse a row: the stream is asked, and a row that it has forgotten is counted as skipped, with no need for `--skip-old`. Ignoring them would have stopped loads that resume across an upgrade. The tests are `LoadTest.notesOfVersion2CallNoMissingRowADuplicate` and `norDoThoseOfVersion1`, which used to expect duplicates.
 
 ## On real processes
 

@@ -102,15 +102,20 @@ final class IngestCommand implements Callable<Integer> {
                     sources.stream().map(Source::name).toList(),
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report;
+                    Inputs inputs = new Inputs(checksumPatience(writer.schema()));
                     TableStamp stamp = writer.schema().ofTable() && !replay
                             ? TableStamp.of(
-                                    TableStamp.loadMs(sources), streamIn(Documents.status(api)), writer.schema())
+                                    TableStamp.loadMs(sources, inputs),
+                                    streamIn(Documents.status(api)),
+                                    writer.schema(),
+                                    notesDirectory("stamps", status, writer))
                             : null;
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
                 readAll(
                         sources,
+                        inputs,
                         load,
                         writer.schema(),
                         status.streams().stream()
@@ -130,6 +135,10 @@ final class IngestCommand implements Callable<Integer> {
             if (!replay && report.count(Verdict.LATE) > 0) {
                 System.out.println("To load old readings, declare a stream with 'clock: manual' and use --replay.");
             }
+            if (replay && !keepOpen && report.count(Verdict.INVALID) > 0 && report.count(Verdict.SAVED) > 0) {
+                System.err.println("A corrected row will be late if the clock has passed it."
+                        + " To count it, load it with the rest into a new stream.");
+            }
             return report.refused() > 0 ? SOME_REFUSED : 0;
         }
     }
@@ -148,33 +157,39 @@ final class IngestCommand implements Callable<Integer> {
     }
 
     private void readAll(
-            List<Source> sources, Load load, StreamSchema schema, boolean wallClock, @Nullable TableStamp stamp)
+            List<Source> sources,
+            Inputs inputs,
+            Load load,
+            StreamSchema schema,
+            boolean wallClock,
+            @Nullable TableStamp stamp)
             throws IOException, InterruptedException {
-        try (Inputs inputs = new Inputs()) {
-            List<Text> texts = new ArrayList<>();
-            for (Source source : sources) {
-                if (replay) {
-                    inputs.keep(source, scratchDirectory());
-                }
-                texts.add(new Text(
-                        Objects.requireNonNullElse(layout.format, source.formatByName()),
-                        () -> inputs.openAgain(source),
-                        0,
-                        layout.toOptions(source, refusedFile != null),
-                        inputs.isLive(source)));
+        List<Text> texts = new ArrayList<>();
+        for (Source source : sources) {
+            if (replay) {
+                inputs.keep(source, scratchDirectory());
             }
-            TextSeries series = new TextSeries(
-                    schema,
-                    texts,
-                    () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
-            for (int file = 0; file < sources.size(); file++) {
-                boolean live = inputs.isLive(sources.get(file));
-                if (stamp != null) {
-                    series.stampWith(() -> stamp.timeMs(live));
-                }
-                inputs.read(file, sources.get(file), series, load);
-            }
+            texts.add(new Text(
+                    Objects.requireNonNullElse(layout.format, source.formatByName()),
+                    () -> inputs.openAgain(source),
+                    0,
+                    layout.toOptions(source, refusedFile != null),
+                    inputs.isLive(source)));
         }
+        TextSeries series = new TextSeries(
+                schema, texts, () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
+        for (int file = 0; file < sources.size(); file++) {
+            boolean live = inputs.isLive(sources.get(file));
+            if (stamp != null) {
+                series.stampWith(() -> stamp.timeMs(live));
+            }
+            inputs.read(file, sources.get(file), series, load);
+        }
+    }
+
+    /** It leaves a live pipe's rows most of their lateness. */
+    private static Duration checksumPatience(StreamSchema schema) {
+        return Duration.ofMillis(Math.clamp(schema.latenessMs() / 5, 200, 10_000));
     }
 
     private Replay.Settings replaySettings(ClusterStatus status, StreamWriter writer) {
@@ -183,7 +198,7 @@ final class IngestCommand implements Callable<Integer> {
                 maxGapDays == null ? null : Duration.ofDays(maxGapDays),
                 keepOpen,
                 skipOld,
-                notesDirectory(status, writer),
+                notesDirectory("replays", status, writer),
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 scratchDirectory(),
                 Instant.now(),
@@ -191,9 +206,9 @@ final class IngestCommand implements Callable<Integer> {
     }
 
     /** A stream's id is never used again, so a later stream of this name starts with no notes. */
-    private static Path notesDirectory(ClusterStatus status, StreamWriter writer) {
+    private static Path notesDirectory(String kind, ClusterStatus status, StreamWriter writer) {
         Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
-        return state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId());
+        return state.resolve("surety", kind, status.cluster() + "-" + writer.streamId());
     }
 
     private static Path scratchDirectory() {

@@ -45,6 +45,11 @@ record Belief(
 
     private record Notes(Path file, NotesHead head) {}
 
+    /** Whether the cluster's history says how far it holds. Nothing shows that a restore gave up an older kind's rows. */
+    boolean isTied() {
+        return !file.toString().endsWith(SUFFIX_2);
+    }
+
     /** A restored cluster has a new id, and so a new directory. The loads that it names may lie in one beside that. */
     static List<Belief> ofAll(Path directory, StreamSchema schema, ClockState clock) throws IOException {
         List<Belief> beliefs = new ArrayList<>();

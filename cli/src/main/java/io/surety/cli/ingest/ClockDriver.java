@@ -4,7 +4,6 @@ import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
-import io.surety.protocol.Verdicts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -54,8 +53,8 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         this.settings = settings;
         notes = new LoadNotes(settings.notesDirectory(), clock, settings.messages());
         batchNotes = new BatchNotes(settings.notesDirectory());
-        EarlierLoads earlier = new EarlierLoads(Belief.ofAll(settings.notesDirectory(), schema, clock), schema);
-        closedRows = new ClosedRows(schema, earlier, destination, report, notes, settings);
+        closedRows = new ClosedRows(
+                schema, Belief.ofAll(settings.notesDirectory(), schema, clock), destination, report, notes, settings);
         inFlight = new InFlight(report);
         weight = new OpenWeight(settings.partitions());
         stepMs = Math.max(1, schema.aheadMs());
@@ -141,12 +140,12 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
 
     /** Returns the other rows. An open second may take what it refused before, and knows its duplicates. */
     private Batch settleClosed(Batch full) throws IOException {
-        Verdicts known = batchNotes.find(full);
-        if (known != null) {
-            report.add(full, known);
-            return new Batch(schema);
+        Batch closed = full.select(row -> wasClosed(full, row));
+        if (batchNotes.has(full)) {
+            closedRows.addExcused(closed);
+        } else {
+            closedRows.add(closed);
         }
-        closedRows.add(full.select(row -> wasClosed(full, row)));
         return full.select(row -> !wasClosed(full, row));
     }
 

@@ -6,6 +6,7 @@ import io.surety.protocol.Verdicts;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Finds what became of the rows whose seconds had closed before a replay began. They come first, and none can be saved, so
@@ -20,21 +21,28 @@ final class ClosedRows {
     private final LoadNotes notes;
     private final Replay.Settings settings;
     private final EarlierLoads earlier;
+
+    /** With the notes of version 2, which excuse a row and prove nothing. */
+    private final EarlierLoads claimed;
+
     private Batch unnoted;
+    private boolean excused;
 
     ClosedRows(
             StreamSchema schema,
-            EarlierLoads earlier,
+            List<Belief> beliefs,
             Destination destination,
             Report report,
             LoadNotes notes,
-            Replay.Settings settings) {
+            Replay.Settings settings)
+            throws IOException {
         this.schema = schema;
         this.destination = destination;
         this.report = report;
         this.notes = notes;
         this.settings = settings;
-        this.earlier = earlier;
+        earlier = new EarlierLoads(beliefs.stream().filter(Belief::isTied).toList(), schema);
+        claimed = new EarlierLoads(beliefs.stream().allMatch(Belief::isTied) ? List.of() : beliefs, schema);
         unnoted = new Batch(schema);
     }
 
@@ -57,6 +65,15 @@ final class ClosedRows {
         }
     }
 
+    /** Takes rows that notes of version 1 name. Those too excuse a row and prove nothing. */
+    void addExcused(Batch batch) throws IOException {
+        finish();
+        excused = true;
+        add(batch);
+        finish();
+        excused = false;
+    }
+
     /** Asks the stream about those that no note has. */
     void finish() throws IOException {
         Batch batch = unnoted;
@@ -71,9 +88,12 @@ final class ClosedRows {
         int skips = 0;
         for (Verdicts.Run run : verdicts.runs()) {
             for (int row = run.first(); row <= run.last(); row++) {
-                if (!run.forgotten() || earlier.accountFor(batch.timeMs(row))) {
+                long timeMs = batch.timeMs(row);
+                boolean known = !run.forgotten() || earlier.accountFor(timeMs);
+                boolean named = !known && (excused || claimed.find(batch, row) != null);
+                if (known || (!named && claimed.accountFor(timeMs))) {
                     rest.add(row - skips, run.verdict(), run.detail());
-                } else if (settings.skipOld()) {
+                } else if (named || settings.skipOld()) {
                     skipped.set(row);
                     skips++;
                 } else {

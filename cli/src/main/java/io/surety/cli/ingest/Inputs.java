@@ -9,6 +9,7 @@ import io.surety.server.text.Chunk;
 import io.surety.server.text.Gzip;
 import io.surety.server.text.TextReader;
 import io.surety.server.text.TextSeries;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
@@ -24,8 +26,17 @@ import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
 /** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
 public final class Inputs implements Closeable {
     private static final int CHUNK_ROWS = 1 << 15;
+    private static final long READ_AHEAD_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private final Map<Source, FileChannel> copies = new HashMap<>();
+    private final Map<Source, Long> checkedBytes = new HashMap<>();
+    private final Duration patience;
+
+    /** @param patience how long a gzipped pipe's first rows may wait for its checksum */
+    public Inputs(Duration patience) {
+        this.patience = patience;
+    }
 
     /** Reads a pipe to its end. The copy has no name, so not even a kill leaves it behind. */
     public void keep(Source source, Path directory) throws IOException {
@@ -45,11 +56,9 @@ public final class Inputs implements Closeable {
 
     /** Gives the load all the rows of one of the series' texts. */
     public void read(int file, Source source, TextSeries texts, Load load) throws IOException, InterruptedException {
-        try (Pipe pipe = isLive(source) ? new Pipe(source.openRaw()) : null;
-                InputStream in = pipe != null ? Source.inflated(pipe) : open(source)) {
-            if (pipe == null) {
-                checkGzip(source);
-            }
+        var _ = check(source);
+        try (Pipe pipe = isLive(source) ? new Pipe(openPipe(source)) : null;
+                InputStream in = pipe != null ? pipe.text() : open(source)) {
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
                 pipe.idler = load::idle;
@@ -84,14 +93,43 @@ public final class Inputs implements Closeable {
         return copy == null ? source.openRaw() : new BoundedSeekableByteChannelInputStream(0, copy.size(), copy);
     }
 
-    /** Its checksum comes last, and a row that was saved with a wrong value cannot be taken back. */
-    private void checkGzip(Source source) throws IOException {
-        try (InputStream raw = openRaw(source)) {
-            if (Gzip.beginsWith(raw.read(), raw.read())) {
-                try (InputStream in = openAgain(source)) {
-                    in.transferTo(OutputStream.nullOutputStream());
-                }
+    /**
+     * Returns the length of a file's text, or 0 for a live one. Gzip is inflated to its end, since its checksum comes last
+     * and a row that was saved with a wrong value cannot be taken back.
+     */
+    long check(Source source) throws IOException {
+        if (!isLive(source) && !checkedBytes.containsKey(source)) {
+            try (BufferedInputStream raw = new BufferedInputStream(openRaw(source))) {
+                checkedBytes.put(source, Source.isGzipped(raw) ? inflatedBytes(raw) : rawBytes(source));
+            } catch (IOException e) {
+                throw source.named(e);
             }
+        }
+        return checkedBytes.getOrDefault(source, 0L);
+    }
+
+    private long rawBytes(Source source) throws IOException {
+        FileChannel copy = copies.get(source);
+        return copy == null ? Files.size(Path.of(source.path())) : copy.size();
+    }
+
+    /** A pipe may never end, so only one that does so soon is checked first. */
+    private InputStream openPipe(Source source) throws IOException {
+        BufferedInputStream raw = new BufferedInputStream(source.openRaw());
+        if (!Source.isGzipped(raw)) {
+            return raw;
+        }
+        ReadAhead pipe = new ReadAhead(raw, patience, READ_AHEAD_BYTES);
+        InputStream whole = pipe.whole();
+        if (whole != null) {
+            var _ = inflatedBytes(whole);
+        }
+        return pipe;
+    }
+
+    private static long inflatedBytes(InputStream gzipped) throws IOException {
+        try (InputStream text = Gzip.inflate(gzipped)) {
+            return text.transferTo(OutputStream.nullOutputStream());
         }
     }
 

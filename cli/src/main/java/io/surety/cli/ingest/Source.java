@@ -7,7 +7,6 @@ import java.io.Console;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -26,7 +25,7 @@ import me.tongfei.progressbar.ProgressBarStyle;
 
 /** A file to load, or {@code -} for standard input. */
 public record Source(String path) {
-    private static final int BUFFER_BYTES = 1 << 16;
+    static final int BUFFER_BYTES = 1 << 16;
     private static final Pattern PATTERN_PART = Pattern.compile("\\{([^{}]+)}|.");
     private static final Pattern TOUCHING = Pattern.compile("[*}]\\{|}\\*");
 
@@ -95,18 +94,6 @@ public record Source(String path) {
         return inflated(raw);
     }
 
-    /** The length of a file's text, for which a gzipped one is inflated to its end. */
-    long textBytes() throws IOException {
-        try (InputStream raw = openRaw();
-                InputStream text = inflated(openRaw())) {
-            return Gzip.beginsWith(raw.read(), raw.read())
-                    ? text.transferTo(OutputStream.nullOutputStream())
-                    : Files.size(Path.of(path));
-        } catch (IOException e) {
-            throw named(e);
-        }
-    }
-
     IOException named(IOException failure) {
         return new IOException(
                 name() + ": " + Objects.requireNonNullElse(failure.getMessage(), "it ends too soon"), failure);
@@ -117,11 +104,16 @@ public record Source(String path) {
     }
 
     static InputStream inflated(InputStream raw) throws IOException {
-        InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        BufferedInputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        return isGzipped(in) ? Gzip.inflate(in) : in;
+    }
+
+    /** Leaves it at its start. */
+    static boolean isGzipped(BufferedInputStream in) throws IOException {
         in.mark(2);
         boolean gzipped = Gzip.beginsWith(in.read(), in.read());
         in.reset();
-        return gzipped ? Gzip.inflate(in) : in;
+        return gzipped;
     }
 
     private boolean isStandardInput() {

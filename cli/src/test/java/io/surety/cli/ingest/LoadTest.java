@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -193,6 +194,7 @@ class LoadTest {
     private final StringWriter refused = new StringWriter();
     private final List<String> notes = new ArrayList<>();
     private @Nullable Duration maxGap;
+    private Duration checksumPatience = Duration.ofMinutes(1);
     private boolean skipOld;
     private boolean keepOpen;
     private String notesName = "log";
@@ -620,8 +622,8 @@ class LoadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"60, 1", "61, 0"})
-    void notesOfVersion2AreReadUnlessTheClockIsBehindThem(int drivenSeconds, int duplicates) throws Exception {
+    @CsvSource({"60, false", "61, true"})
+    void notesOfVersion2CallNoMissingRowADuplicate(int drivenSeconds, boolean needsOption) throws Exception {
         String text = file(Stream.of(0L, 60L));
         Batch rows = new Batch(
                 0,
@@ -640,8 +642,11 @@ class LoadTest {
                         .putLong(LoadNotes.digest(rows, 0))
                         .array());
         stream.clock = ManualClock.at((START + 60) * 1000);
-        skipOld = true;
-        assertThat(replay(text)).startsWith("1 saved, " + duplicates + " duplicate, 0 refused");
+        if (needsOption) {
+            assertThatThrownBy(() -> replay(text)).hasMessageContaining("--skip-old");
+            skipOld = true;
+        }
+        assertThat(replay(text)).startsWith("1 saved, 0 duplicate, 0 refused").contains("1 skipped");
     }
 
     private static String hour(int number) {
@@ -666,7 +671,7 @@ class LoadTest {
     }
 
     @Test
-    void notesOfVersion1AreRead() throws Exception {
+    void norDoThoseOfVersion1() throws Exception {
         ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
         batch.longs(0)[batch.addRow()] = START * 1000;
         batch.strings(1)[0] = "a";
@@ -679,7 +684,9 @@ class LoadTest {
                                 MessageDigest.getInstance("SHA-256").digest(batch.encode())) + " "
                         + base64.encodeToString(Verdicts.allSaved(1).encode()));
         stream.clock = ManualClock.at((START + 60) * 1000);
-        assertThat(replay(file(Stream.of(0L, 60L)))).startsWith("1 saved, 1 duplicate, 0 refused");
+        assertThat(replay(file(Stream.of(0L, 60L))))
+                .startsWith("1 saved, 0 duplicate, 0 refused")
+                .contains("1 skipped");
     }
 
     @Test
@@ -764,7 +771,25 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a pipe may never end, so its rows go at once", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a sound pipe that never ends begins with the same bytes",
+            withExceptions = AssertionError.class)
+    void norOfAPipeThatOutlastsThePatience() throws IOException, InterruptedException {
+        byte[] bytes = Files.readAllBytes(damagedGzip());
+        CompletableFuture<Boolean> sent =
+                new CompletableFuture<Boolean>().completeOnTimeout(false, 30, TimeUnit.SECONDS);
+        stream.beforeSend = () -> sent.complete(true);
+        checksumPatience = Duration.ZERO;
+        InputStream before = System.in;
+        System.setIn(PipeTest.pausingAt(bytes.length - 8, bytes, sent));
+        try {
+            assertNothingIsSavedFrom(new Source("-"));
+        } finally {
+            System.setIn(before);
+        }
+    }
+
+    @Test
     void norOfAPipe() throws IOException, InterruptedException {
         Path pipe = directory.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
@@ -781,6 +806,30 @@ class LoadTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void loadingTheRefusedRowsOfRandomHistoryGivesWhatOneLoadDoesAndLeavesThePresentOpen() throws Exception {
+        Random random = new Random(1);
+        for (int round = 0; round < 40; round++) {
+            long end = WALL - START - random.nextLong(60, 3 * 86_400);
+            long bodyEnd = end - random.nextLong(20, 60) * 86_400;
+            List<Long> seconds = new ArrayList<>();
+            random.longs(500, bodyEnd - 3600, bodyEnd).distinct().forEach(seconds::add);
+            int body = seconds.size();
+            random.longs(3, end - 60, end).distinct().forEach(seconds::add);
+
+            LoadTest run = new LoadTest();
+            run.directory = Files.createDirectory(directory.resolve("round" + round));
+            run.stream.windowSeconds = List.of(1, 3600, 86_400, 90 * 86_400).get(random.nextInt(4));
+            assertThat(run.replay(file(seconds.stream()))).startsWith(body + " saved");
+            run.maxGap = Duration.ofDays(61);
+            assertThat(run.replay(run.refused.toString())).contains(" 0 duplicate, 0 refused");
+
+            assertThat(run.stream.saved.stream().map(row -> row.timeMs / 1000 - START))
+                    .containsExactlyInAnyOrderElementsOf(seconds);
+            assertThat(run.stream.closed()).isLessThan(WALL);
+        }
+    }
+
     private Path damagedGzip() throws IOException {
         Path file = directory.resolve("in.csv.gz");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
@@ -793,7 +842,7 @@ class LoadTest {
 
     private void assertNothingIsSavedFrom(Source source) throws IOException, InterruptedException {
         stream.advanceClock(START * 1000);
-        try (Inputs inputs = new Inputs();
+        try (Inputs inputs = new Inputs(checksumPatience);
                 Load load = Load.direct(stream, new Report(SCHEMA, List.of("a"), null))) {
             Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, source.live());
             TextSeries series = new TextSeries(SCHEMA, List.of(text), OptionalLong::empty);

@@ -10,19 +10,30 @@ import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader.Format;
 import io.surety.server.text.TextSeries;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PipeTest {
     private final List<List<String>> chunks = new ArrayList<>();
+    private final CompletableFuture<Boolean> sent = new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES);
     private int unreported;
 
     @Test
@@ -51,17 +62,62 @@ class PipeTest {
         assertThat(unreported).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aGzippedPipeThatGoesOnIsNotHeldForItsChecksum(int patienceMs) throws Exception {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        int pause;
+        try (OutputStream out = new GZIPOutputStream(bytes, true)) {
+            out.write("ts,id,load\n1,a,1\n".getBytes(UTF_8));
+            out.flush();
+            pause = bytes.size();
+            out.write("2,b,2\n".getBytes(UTF_8));
+        }
+        read(Format.CSV, pausingAt(pause, bytes.toByteArray(), sent), Duration.ofMillis(patienceMs));
+        assertThat(chunks).containsExactly(List.of("2:a"), List.of("3:b"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 200_000, 1_000_000})
+    void readingAheadChangesNoByte(int mostBytes) throws IOException {
+        byte[] bytes = new byte[500_000];
+        new Random(1).nextBytes(bytes);
+        for (Duration patience : List.of(Duration.ZERO, Duration.ofMinutes(1))) {
+            assertThat(new ReadAhead(new ByteArrayInputStream(bytes), patience, mostBytes).readAllBytes())
+                    .isEqualTo(bytes);
+        }
+    }
+
+    static InputStream pausingAt(int index, byte[] bytes, CompletableFuture<?> until) {
+        return new SequenceInputStream(
+                new ByteArrayInputStream(bytes, 0, index),
+                new ProxyInputStream(new ByteArrayInputStream(bytes, index, bytes.length)) {
+                    @Override
+                    protected void beforeRead(int count) {
+                        until.join();
+                    }
+                });
+    }
+
     /** The writer pauses after each piece. */
     private void read(Format format, String... pieces) throws IOException, InterruptedException {
+        read(
+                format,
+                new SequenceInputStream(Collections.enumeration(Stream.of(pieces)
+                        .map(piece -> new ByteArrayInputStream(piece.getBytes(UTF_8)))
+                        .toList())),
+                Duration.ZERO);
+    }
+
+    private void read(Format format, InputStream pipe, Duration patience) throws IOException, InterruptedException {
         InputStream before = System.in;
-        System.setIn(new SequenceInputStream(Collections.enumeration(Stream.of(pieces)
-                .map(piece -> new ByteArrayInputStream(piece.getBytes(UTF_8)))
-                .toList())));
+        System.setIn(pipe);
         Text text = new Text(format, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
         Load load = new Load() {
             @Override
             public void add(int file, Chunk chunk) {
                 assertThat(chunk.invalid()).isEmpty();
+                sent.complete(true);
                 chunks.add(IntStream.range(0, chunk.rows())
                         .mapToObj(row ->
                                 chunk.lineOfRow()[row] + ":" + chunk.readings().strings(1)[row])
@@ -77,7 +133,7 @@ class PipeTest {
             @Override
             public void close() {}
         };
-        try (Inputs inputs = new Inputs()) {
+        try (Inputs inputs = new Inputs(patience)) {
             inputs.read(0, new Source("-"), new TextSeries(LoadTest.SCHEMA, List.of(text), OptionalLong::empty), load);
         } finally {
             System.setIn(before);
