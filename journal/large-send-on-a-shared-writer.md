@@ -25,6 +25,16 @@ The second let any send in after a second, and the next test did the same with t
 | Order by size and arrival, as routers do | On paper, a thread has only one send waiting, so it loses its place between two of them. |
 | **The oldest send may be overtaken by as many bytes as it needs** | Chosen. Small sends and large ones then share the room by bytes. |
 
-**Cost.** While a partition that is down holds over half of the room, a large send stops the other threads too, once they have overtaken it by that much.
-
 **Test.** `OutboxTest.smallSendsOvertakeALargeOneByNoMoreThanItsOwnSize`.
+
+## A partition that is down
+
+**How it showed.** That fix had a cost, which its author marked. While a partition that was down held over half of the room, a large send stopped the other threads too, though that could free nothing for it.
+
+**Fix.** The room alone cannot tell a partition that is down from a slow one, but its lane can. After 500 ms with no verdict it says how much heap the partition holds. While the oldest send cannot fit beside that, others pass it freely. They still count against it, so it has its turn at the partition's next verdict.
+
+**Not chosen.** A time limit on holding the others back. Under a slow cluster it would starve the large send again.
+
+**Cost.** The others can still stop for up to 750 ms. Partitions whose verdicts are over 500 ms apart count as down in between.
+
+**Tests.** `StreamWriterTest.aLargeSendBehindASilentPartitionStopsNoOtherThread`. `OutboxTest.aLargeSendBehindAPartitionThatIsDownStopsNoOtherThread` ran the same steps as its neighbour and wanted another answer. It now says that the partition is down.

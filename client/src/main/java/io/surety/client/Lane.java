@@ -120,6 +120,8 @@ final class Lane {
     private long windowRows = LEAST_WINDOW_ROWS;
 
     private long caughtUpNs;
+    private long landedNs;
+    private boolean stalled;
     private long nextNoticeNs;
     private long nextBatchNs;
     private int ticksABatch = 1;
@@ -138,6 +140,7 @@ final class Lane {
         this.options = options;
         this.leader = target.leader();
         this.caughtUpNs = nodes.nowNs();
+        this.landedNs = caughtUpNs;
     }
 
     void dispatch() {
@@ -159,6 +162,11 @@ final class Lane {
         if (!flights.isEmpty() && Math.max(waitedNs(), nowNs - caughtUpNs) >= HELD_UP_NS && nowNs >= nextNoticeNs) {
             nextNoticeNs = nowNs + NOTICE_INTERVAL_NS;
             sayWhatWaits();
+            if (Math.min(waitedNs(), nowNs - landedNs) >= HELD_UP_NS) {
+                stalled = true;
+                outbox.noteStalled(
+                        partition, flights.stream().map(flight -> flight.batch).toList());
+            }
         }
         if (nowNs < backoffUntilNs) {
             return;
@@ -271,8 +279,19 @@ final class Lane {
     void failAll(SuretyException failure) {
         // First, so that a caller who hears of a flight's failure and sends again does not have that fail too.
         outbox.failUnsent(partition, failure);
-        flights.forEach(flight -> outbox.fail(flight.batch, failure));
-        flights.clear();
+        for (Flight flight : List.copyOf(flights)) {
+            outbox.fail(land(flight), failure);
+        }
+    }
+
+    private MergedBatch land(Flight flight) {
+        flights.remove(flight);
+        landedNs = nodes.nowNs();
+        if (stalled) {
+            stalled = false;
+            outbox.noteStalled(partition, List.of());
+        }
+        return flight.batch;
     }
 
     private long waitedNs() {
@@ -334,8 +353,7 @@ final class Lane {
                 flight.unconfirmed = judged.verdicts();
                 flight.sightingRequest = horizon.nextRequest();
             } else {
-                flights.remove(flight);
-                outbox.complete(flight.batch, judged.verdicts(), doubtful);
+                outbox.complete(land(flight), judged.verdicts(), doubtful);
             }
             dispatch();
         } else if (attempt == flight.attempt) {
@@ -354,18 +372,17 @@ final class Lane {
         if (seen != null && seen.asked() < flight.sightingRequest) {
             flight.sightingRequest = horizon.nextRequest();
             backoffUntilNs = nodes.nowNs() + UNAVAILABLE_BACKOFF_NS;
-        } else if (seen != null && flights.remove(flight)) {
+        } else if (seen != null && flights.contains(flight)) {
             Verdicts verdicts = Objects.requireNonNull(flight.unconfirmed);
             boolean remembered =
                     horizon.remembers(flight.firstClockMs, seen.sighting().clockMs());
-            outbox.complete(flight.batch, verdicts, flight.doubtful(verdicts, remembered));
+            outbox.complete(land(flight), verdicts, flight.doubtful(verdicts, remembered));
         }
     }
 
     private void failed(Flight flight, NodeLink node, SuretyException failure) {
         if (!failure.code().retryable() && failure.code() != ErrorCode.MISDIRECTED) {
-            flights.remove(flight);
-            outbox.fail(flight.batch, failure);
+            outbox.fail(land(flight), failure);
             return;
         }
         long nowNs = nodes.nowNs();

@@ -67,6 +67,9 @@ final class Outbox {
     /** The partitions that have had a batch queued or hurried since the dispatcher last asked. */
     private final Set<Integer> stirred = new LinkedHashSet<>();
 
+    /** The heap that each partition holds which has stopped giving verdicts. */
+    private final Map<Integer, Long> stalledBytes = new HashMap<>();
+
     /** The first failure that no flush has waited for, kept for the next. */
     private @Nullable CompletableFuture<Void> unreported;
 
@@ -90,6 +93,22 @@ final class Outbox {
     /** Lets a partition's backlog gather in batches of about so many rows. */
     synchronized void mergeUpTo(int partition, long rows) {
         backlogOf(partition).fullRows = Math.clamp(rows, PROMPT_ROWS, MOST_FULL_ROWS);
+    }
+
+    /** @param inFlight a partition's batches, if it has stopped giving verdicts; none once it goes on */
+    synchronized void noteStalled(int partition, List<MergedBatch> inFlight) {
+        if (inFlight.isEmpty()) {
+            stalledBytes.remove(partition);
+        } else {
+            stalledBytes.put(
+                    partition,
+                    Stream.concat(inFlight.stream(), queueOf(partition).stream())
+                            .mapToLong(MergedBatch::heapBytes)
+                            .sum());
+        }
+        room.setStalled(
+                stalledBytes.values().stream().mapToLong(Long::longValue).sum());
+        notifyAll();
     }
 
     synchronized boolean hasUnsent(int partition) {

@@ -28,7 +28,10 @@ final class SendRoom {
         boolean tryEnter() {
             yielding = System.nanoTime() - sinceNs < YIELD_NS;
             Turn oldest = queue.element();
-            boolean mayGo = equals(oldest) || oldest.overtakenByBytes + bytes < oldest.leastRoom();
+            // Holding others back frees no room for a send that must wait for a silent partition anyway.
+            boolean mayGo = equals(oldest)
+                    || oldest.leastRoom() > maxBytes - stalledBytes
+                    || oldest.overtakenByBytes + bytes < oldest.leastRoom();
             if (mayGo && fits()) {
                 oldest.overtakenByBytes += bytes;
                 return true;
@@ -64,6 +67,7 @@ final class SendRoom {
     private final Callbacks callbacks;
     private final Queue<Turn> queue = new ArrayDeque<>();
     private long unansweredBytes;
+    private long stalledBytes;
 
     // Totals since the writer was opened. Callbacks run in the order of the answers.
     private long answeredBytes;
@@ -88,6 +92,11 @@ final class SendRoom {
     void answered(long bytes) {
         unansweredBytes -= bytes;
         answeredBytes += bytes;
+    }
+
+    /** @param bytes those of the unanswered ones whose partitions have stopped giving verdicts */
+    void setStalled(long bytes) {
+        stalledBytes = bytes;
     }
 
     void calledBack(long bytes) {

@@ -21,10 +21,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -185,22 +185,33 @@ class OutboxTest {
     @Test
     @Timeout(60)
     void smallSendsOvertakeALargeOneByNoMoreThanItsOwnSize() throws InterruptedException {
-        assertThat(smallSendsThatPassAWaitingOne()).isEqualTo(44);
+        assertThat(smallSendsThatPassAWaitingOne(_ -> {})).isEqualTo(44);
     }
 
     @Test
     @Timeout(60)
-    @ExpectedToFail(value = "a partition that is down looks like a slow one", withExceptions = AssertionError.class)
     void aLargeSendBehindAPartitionThatIsDownStopsNoOtherThread() throws InterruptedException {
-        assertThat(smallSendsThatPassAWaitingOne()).isEqualTo(100);
+        assertThat(smallSendsThatPassAWaitingOne(first -> outbox.noteStalled(0, List.of(first))))
+                .isEqualTo(100);
+    }
+
+    @Test
+    @Timeout(60)
+    void itHasItsTurnAgainOnceThatPartitionAnswers() throws InterruptedException {
+        assertThat(smallSendsThatPassAWaitingOne(first -> {
+                    outbox.noteStalled(0, List.of(first));
+                    outbox.noteStalled(0, List.of());
+                }))
+                .isEqualTo(44);
     }
 
     /** Of a hundred, while an unanswered batch holds over half of the room. */
-    private int smallSendsThatPassAWaitingOne() throws InterruptedException {
+    private int smallSendsThatPassAWaitingOne(Consumer<MergedBatch> fate) throws InterruptedException {
         outbox = open(
                 ClientOptions.DEFAULTS.withMaxPendingBytes(MergedBatch.leastBytes(SCHEMA, 100_000)), Runnable::run);
         send(60_000);
         MergedBatch first = Objects.requireNonNull(outbox.take(0, true, true));
+        fate.accept(first);
         Thread large = blockedOrDone(() -> send(45_000));
         AtomicInteger overtaken = new AtomicInteger();
         Thread small = blockedOrDone(() -> {

@@ -102,6 +102,37 @@ class StreamWriterTest {
     }
 
     @Test
+    void aLargeSendBehindASilentPartitionStopsNoOtherThread() throws Exception {
+        StreamWriter writer =
+                open(ClientOptions.DEFAULTS.withMaxPendingBytes(1 << 20).withSilence(Duration.ofMinutes(1)));
+        List<ReadingBatch.Part> parts = readings(0, 60_000).split(FakeGateway.PARTITIONS);
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<Void> back = new CompletableFuture<>();
+        cluster.gateways.getFirst().beforeIngest = () -> arrived.complete(null) ? back : arrived;
+        var _ = writer.send(parts.getFirst().readings());
+        arrived.join();
+        Thread large = Thread.ofPlatform()
+                .daemon()
+                .start(() -> writer.send(readings(0, 60_000)).join());
+        while (large.getState() != Thread.State.WAITING) {
+            Thread.yield();
+        }
+
+        ReadingBatch small = parts.getLast().readings();
+        small.truncate(1000);
+        try {
+            assertThat(CompletableFuture.runAsync(
+                            () -> IntStream.range(0, 40)
+                                    .forEach(_ -> writer.send(small).join()),
+                            task -> Thread.ofPlatform().daemon().start(task)))
+                    .succeedsWithin(Duration.ofSeconds(50));
+        } finally {
+            back.complete(null);
+        }
+        large.join();
+    }
+
+    @Test
     void neverSaysLateForARowThatALostAttemptMayHaveSaved() throws Exception {
         StreamWriter writer = openForgetful();
         ReadingBatch forgotten = readings(1, 1);
