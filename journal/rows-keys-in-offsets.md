@@ -15,6 +15,9 @@ In a hold, the base moves every 10 s and the offset names the withheld keys. In 
 
 **Cost.** Larger offsets in those cases. After a restart with no base, every row is written once more.
 
-**Left.** An offset is a Kafka record, so keys are left out beyond 500 kB, deflated: 130,000 random numbers are too many. Such a restart fails aloud, as before. Spreading them over several source partitions would lift that, and was not tried.
+**Very many keys.** An offset is a Kafka record, so at first keys were left out beyond 500 kB, deflated: 130,000 random numbers are too many. `SpreadKeys` now cuts them into the offsets of further source partitions, and the task's own offset has their digest. Each part rides on a repeat of the result's last record, and is written only when the keys change.
+Without transactions, a crash can leave parts of two versions. Two alternating sets of parts would narrow that, but not close it. So the task's own offset stays as it was, and parts that do not match the digest are ignored: the restart then needs the base, as before.
 
-**Tests.** `ByRowTest.aRestartOverTheEndOfALongWindowNeedsNoExpiredResult`, `restartsGoOnAmidAFailureOrAHoldThatOutlastsRetention` and the seeded restarts. `soDoesOneWithVeryManyKeys` is expected to fail.
+**Left.** That restart fails aloud if the base has expired. So does one while over 500 kB of keys are withheld, since the base then stands still while other rows change.
+
+**Tests.** `ByRowTest.aRestartOverTheEndOfALongWindowNeedsNoExpiredResult`, `restartsGoOnAmidAFailureOrAHoldThatOutlastsRetention` and the seeded restarts. `soDoesOneWithVeryManyKeys` gave the restart only the last offset, and now gives it each partition's, as a worker does.

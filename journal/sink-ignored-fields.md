@@ -17,4 +17,16 @@ An independent test of [the fix for wrapped numbers](sink-converted-values.md) s
 
 **Cost.** A record with a cast value is parsed once more under another maker's transform; not measured.
 
-**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side. `...RenamesAndChangesIt` and `anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing` are expected to fail.
+**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side. `...RenamesAndChangesIt` is expected to fail.
+
+## Asking the transform
+
+"The sink sees the same in both" was true only of what Connect hands it. It can also reach the connector's converters and transforms. So before it refuses a record under another maker's transform, `Trial` puts other values in the suspect field and runs them again. If the column stays the same, the field is an ignored one. That ends the refusal above.
+
+The other values are a very large number and its negative. On paper, a small one is hidden by a division, and a single one by a ceiling. A transform that throws or drops the record acquits nothing.
+
+**Not chosen.** Trying every cast value, which would also catch the one that is renamed and changed. A feed with a 20-digit SIM number would run its transforms three times for each record, and one that counts, drops repeats or calls a service would then act otherwise than under 0.3.0. Records that would be refused anyway bear that risk alone.
+
+**Cost.** Up to 16 more runs for such a record, and one more private part of Connect.
+
+**Tests.** `ConversionTest.anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing`, which now has a transform in place of its fixed result, `norDoesOneWithItsName`, and `SinkIT.anotherMakersTransformIsTriedBeforeACastValueRefusesARecord`.

@@ -12,6 +12,8 @@ That record first had no value. A second independent test showed that Connect's 
 **Without transactions** the hole was a minute wide, since such a worker stores offsets only so often. Within the API, a restart with no offset cannot be told from a first start. Demanding `surety.from` would have refused a documented set-up. So `OffsetStore` writes the start into the worker's store by reflection, and waits for that before the first record.
 The second test found the hole also under `transaction.boundary=poll`, where a task can abort nothing. There the write gets a transaction of its own.
 
-**Left.** A source that dies before it has stored its start has written nothing, and starts anew. So does one whose transforms drop the aborted record. An uncommitted reader may see one record of `{}`.
+**Left.** A source that dies before it has stored its start has written nothing, and starts anew.
+
+**Transforms that drop it.** Connect stores no offset for a dropped record, so any filter brought the hole back. `OffsetStore` now stores the start on every kind of worker. The aborted record is left only for a version of Connect that lacks those parts. `SourceIT.soIsOneWhoseTransformsDropRecords` shows it.
 
 **Tests.** `SourceIT`, on real workers, and `SourceTaskTest.aStartBeforeTheFirstResultIsStoredThoughNoRecordIsCommitted`.

@@ -2,7 +2,7 @@
 
 An independent test of the Kafka sink wrote rows with times in whole seconds. A home that was deleted and written again within a second stayed deleted. One that was written and then deleted stayed. Neither had a dead letter.
 
-**This is open.** The fix below was built, mended once and taken out. Its last form is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change).
+**It is [mended in part](#a-copy-beside-the-change).** The first fix was built, mended once and taken out. Its last form is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change).
 
 **Cause.** A table goes by times. A row has its own, but a tombstone has only Kafka's.
 
@@ -37,4 +37,24 @@ Each needed another special case, and they have one cause. A time is part of a c
 
 **Left to try.** Let the table decide: a change would carry its partition and offset beside its own time, and the table would store them with the key. That changes the ingest and checkpoint formats.
 
-**Tests.** Expected to fail: `TombstoneOrderTest.theTableAlwaysHasTheTopicsLastValueThoughClocksDiffer` and `SinkIT.aTombstoneAndItsRowsKeepTheirOrderThroughARestart`. A next attempt must also pass the rest of `TombstoneOrderTest`, and `SinkIT.aRestartOfATablesSinkRepeatsNoDeadLetter`.
+## A copy beside the change
+
+The first fix moved a change, and so took away its identity. This one moves nothing. Every change is sent at its own time, as in 0.3.0, and gets the verdict and the dead letter that it got there. Only then does `TableOrder` look at it. If it is new, and lost by at most 10 s to the change before it, a copy is sent for a millisecond after that one.
+
+That removes the faults above. A resend is a `duplicate`, and a `future` row is never looked at. Nothing is read twice. A task that has forgotten sends no copy, which is what 0.3.0 does.
+
+| question | answer |
+| --- | --- |
+| Is `saved` the sign of a new change? | That was the first design. But the client's own retries make duplicates: 2% of a first load on busy nodes, in an earlier test. So a duplicate is also new if the task has followed its partition since 10 s before it, and has seen no such change. |
+| Copy a row that gets `conflict` across a tombstone? | No. A replay that began at that row would write a dead letter for a row whose copy counts. It keeps its letter, as two rows of one time do by any way in. |
+| Copy every row to its record's timestamp? | No. It needs no memory, but doubles all rows, and a producer's resend would undo a tombstone. |
+| Keep the memory in the committed offset? | Not built. Its metadata holds 4 kB. |
+
+**What cannot be cured.** Row (2 s, 5), tombstone (2.5 s), row (2 s, 5). In one history the producer sent its first row again, and the key must stay deleted, since "a resend never overwrites a later change". In the other the key got its value back within the second. The records are the same. The sink takes it for a resend.
+Likewise a row that is dated 9 s after the tombstone that follows it may be a planned change, or a fast clock. Up to 10 s the sink goes by the partition, and beyond that by the times.
+
+**Still open.** The order is lost across a restart or a move of the partition, a crash between a change and its copy, and more than 100,000 other keys. The first two need the table to decide.
+
+**Cost.** A map of up to 100,000 keys for each task of a table, and one more round trip for a poll with copies; neither measured. A joined row's time can be up to 10 s later than it was written. A real change in the very millisecond of a copy gets `conflict`.
+
+**Tests.** `TombstoneOrderTest` and `SinkIT.aTombstoneAndItsRowsKeepTheirOrder`. The seeded test's table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends. `aKeyCanGetItsValueBackWithinTheSecond` and `SinkIT.aTombstoneAndItsRowsKeepTheirOrderThroughARestart` are expected to fail.

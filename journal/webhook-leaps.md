@@ -15,7 +15,9 @@ A first draft summed the changes over a leap. There are none to sum, and webhook
 
 The source comes by HTTP and has no use for globals. After 100 results that leave its topic empty, it finds the run's end with `empty=skip`.
 
-**Left.** The source still opens a subscription for each failed result, since HTTP has no way to ask for a leap. On three overloaded cores, 600 took 37 s. That outruns a wall clock, but under a manual one the source can fall past `retain`, and then fails aloud. `ByRowTest.aLongRunOfFailedResultsIsPassedInAStep` is expected to fail.
+At first the source still opened a subscription for each failed result, since HTTP had no way to ask for a leap. On three overloaded cores, 600 took 37 s. That outruns a wall clock, but under a manual one the source can fall past `retain`, and then fails aloud. A source by row now asks for the webhooks' leap with `after_failure=true` (`ByRowTest.aLongRunOfFailedResultsIsPassedInAStep`, `HttpTest.aSubscriberMayAskToLeapFailures`). A node of 0.3.0 refuses that parameter, so nodes are upgraded before plugins.
+
+**Left.** A source of whole results owes each failed result a record with its own cause, so it still takes them one at a time.
 
 **Tests.** `SkippedResultsTest.idleYearsAreLeaptWithNoChangeMissed` and `aRunOfFailuresIsLeaptButNotTheNext`, `SendersTest.runsOfLikeResultsAreLeaptAndNotMissed`, `ByRowTest.aLongRunOfEmptyResultsIsPassedInAStep`.
 

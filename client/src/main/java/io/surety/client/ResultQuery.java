@@ -16,6 +16,7 @@ record ResultQuery(
         Results.RowMode rows,
         List<String> key,
         boolean skipEmpty,
+        boolean afterFailure,
         String share,
         Credentials credentials) {
 
@@ -33,7 +34,7 @@ record ResultQuery(
     }
 
     ResultQuery keepingEmpty() {
-        return new ResultQuery(task, until, limit, step, rows, key, false, share, credentials);
+        return new ResultQuery(task, until, limit, step, rows, key, false, afterFailure, share, credentials);
     }
 
     URI uri(URI node, @Nullable String taskId, @Nullable Long from) {
@@ -43,6 +44,7 @@ record ResultQuery(
         path.append(from == null ? "" : "&from=" + (from == FIRST ? "first" : from.toString()));
         path.append(until == Long.MAX_VALUE ? "" : "&until=" + until);
         path.append(skipEmpty ? "&empty=skip" : "");
+        path.append(afterFailure ? "&after_failure=true" : "");
         path.append(share.isEmpty() ? "" : "&share=" + share);
         key.forEach(value -> path.append("&key=").append(encode(value)));
         return node.resolve(path.toString());

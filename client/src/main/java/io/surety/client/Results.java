@@ -39,6 +39,7 @@ public final class Results implements AutoCloseable {
                 builder.rows,
                 builder.key,
                 builder.skipEmpty,
+                builder.afterFailure,
                 builder.share,
                 builder.credentials);
         sequence = new ResultSequence(query, builder.taskId, builder.from, builder.nodes);
@@ -102,6 +103,7 @@ public final class Results implements AutoCloseable {
         private RowMode rows = RowMode.ALL;
         private List<String> key = List.of();
         private boolean skipEmpty;
+        private boolean afterFailure;
         private String share = "";
         private int connections = 1;
         private Duration overdue = Duration.ofSeconds(5);
@@ -160,6 +162,15 @@ public final class Results implements AutoCloseable {
 
         public Builder skipEmpty() {
             skipEmpty = true;
+            return this;
+        }
+
+        /**
+         * Leaves out the failed results that a connection begins with, except the newest, and the middle of any run of empty
+         * results with no input.
+         */
+        public Builder afterFailure() {
+            afterFailure = true;
             return this;
         }
 

@@ -28,8 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class ResultReaderTest {
     private static final long UNTIL = 1_000_000;
-    private static final ResultQuery QUERY =
-            new ResultQuery("t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
+    private static final ResultQuery QUERY = new ResultQuery(
+            "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, false, "", Credentials.NONE);
     private static final Duration LONG = Duration.ofHours(1);
 
     private final Queue<Consumer<PrintStream>> replies = new ConcurrentLinkedQueue<>();
@@ -146,7 +146,7 @@ class ResultReaderTest {
 
     private void readChangesSkippingEmpty() {
         ResultQuery changes = new ResultQuery(
-                "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, "", Credentials.NONE);
+                "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, false, "", Credentials.NONE);
         sequence = new ResultSequence(changes, null, 1L, List.of(url));
         Thread.ofPlatform().daemon().start(new ResultReader(changes, sequence, LONG, LONG, 0, 1));
     }

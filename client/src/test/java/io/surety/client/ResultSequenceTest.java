@@ -25,7 +25,16 @@ import org.junit.jupiter.api.Timeout;
 
 class ResultSequenceTest {
     private static final ResultQuery QUERY = new ResultQuery(
-            "task", Long.MAX_VALUE, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
+            "task",
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            1,
+            Results.RowMode.ALL,
+            List.of(),
+            false,
+            false,
+            "",
+            Credentials.NONE);
 
     /** Otherwise a spare connection to a dead node would give up on a subscription that another node serves. */
     @Test
@@ -56,6 +65,7 @@ class ResultSequenceTest {
                 Results.RowMode.ALL,
                 List.of(),
                 false,
+                false,
                 "",
                 Credentials.NONE);
         ResultSequence sequence = new ResultSequence(once, null, null, List.of(URI.create("http://node")));
@@ -79,7 +89,7 @@ class ResultSequenceTest {
             }
         };
         ResultQuery query = new ResultQuery(
-                "task", Long.MAX_VALUE, 1, 1, Results.RowMode.ALL, tooLarge, false, "", Credentials.NONE);
+                "task", Long.MAX_VALUE, 1, 1, Results.RowMode.ALL, tooLarge, false, false, "", Credentials.NONE);
         ResultSequence sequence = new ResultSequence(query, null, null, List.of(URI.create("http://127.0.0.1:1")));
         Thread.ofPlatform().start(new ResultReader(query, sequence, Duration.ofSeconds(5), Duration.ofHours(1), 0, 1));
 

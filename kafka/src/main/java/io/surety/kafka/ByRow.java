@@ -22,9 +22,6 @@ final class ByRow implements Layout {
 
     private static final System.Logger LOG = System.getLogger(ByRow.class.getName());
 
-    /** An offset is a record too, and Kafka takes none over 1 MB. */
-    private static final int MOST_BYTES_OF_KEYS = 500_000;
-
     private final RowShape shape;
     private final long slideSeconds;
     /** The last result's, by key. */
@@ -47,7 +44,7 @@ final class ByRow implements Layout {
         this.shape = shape;
         this.slideSeconds = slideSeconds;
         this.base = stored;
-        TopicKeys known = TopicKeys.unpack(stored == null ? TopicKeys.NONE : stored.keys());
+        TopicKeys known = stored == null ? TopicKeys.unpack(TopicKeys.NONE) : stored.knownKeys();
         withheld.addAll(known.keys());
         last = known.last();
     }
@@ -86,7 +83,7 @@ final class ByRow implements Layout {
             keepAllKeys(windowEnd);
         }
         failing = true;
-        List<Item> items = windowEnd >= quietUntil && base != null && base.hasAllKeys() ? lastAgain() : List.of();
+        List<Item> items = windowEnd >= quietUntil && base != null && base.mayExpire() ? lastAgain() : List.of();
         noteWritten(items, windowEnd);
         return items;
     }
@@ -101,6 +98,11 @@ final class ByRow implements Layout {
         return rows.isEmpty() && withheld.isEmpty();
     }
 
+    @Override
+    public boolean ignoresFailures() {
+        return failing;
+    }
+
     private void noteWritten(List<Item> items, long windowEnd) {
         if (!items.isEmpty()) {
             quietUntil = windowEnd + MOST_QUIET_SECONDS;
@@ -112,7 +114,7 @@ final class ByRow implements Layout {
     private void rebase(long windowEnd) {
         rebaseAt = windowEnd + MOST_QUIET_SECONDS;
         String keys = new TopicKeys(List.copyOf(withheld), last).pack();
-        base = base == null || keys.length() <= MOST_BYTES_OF_KEYS
+        base = base == null || keys.length() <= SpreadKeys.PART_BYTES
                 ? new Base(windowEnd, Long.toHexString(digest), keys, false)
                 : new Base(base.windowEnd(), base.digest(), base.keys(), false);
     }
@@ -122,11 +124,10 @@ final class ByRow implements Layout {
         String keys = new TopicKeys(
                         Stream.concat(rows.keySet().stream(), withheld.stream()).toList(), last)
                 .pack();
-        if (keys.length() <= MOST_BYTES_OF_KEYS) {
-            base = base == null
-                    ? new Base(windowEnd, Long.toHexString(digest), keys, true)
-                    : new Base(base.windowEnd(), base.digest(), keys, true);
-        }
+        Base old = base == null ? new Base(windowEnd, Long.toHexString(digest), TopicKeys.NONE, false) : base;
+        base = keys.length() <= SpreadKeys.PART_BYTES
+                ? new Base(old.windowEnd(), old.digest(), keys, true)
+                : new Base(old.windowEnd(), old.digest(), old.keys(), false, keys);
     }
 
     private static long digestOf(@Nullable String row) {

@@ -27,7 +27,14 @@ final class Conversion {
         if (value != null) {
             RecordText text = RecordText.of(value, record.valueSchema(), form.format(), defaults);
             return checked(
-                    text, value, record.valueSchema(), bytes, form.stages().value(), form.stages(), stream);
+                    text,
+                    value,
+                    record.valueSchema(),
+                    bytes,
+                    form.stages().value(),
+                    form.stages(),
+                    stream,
+                    new Trial(record, form.rerun()));
         }
         OwnJson own = OwnJson.of(bytes, form.stages().value().parsing());
         if (own != null && (own.hasMore() || !form.stages().meantNull(own))) {
@@ -39,7 +46,8 @@ final class Conversion {
                     null,
                     stream.keyColumns().stream().map(stream.columns()::get).toList(),
                     form.stages(),
-                    stream);
+                    stream,
+                    new Trial(record, Rerun.NONE));
         }
         return null;
     }
@@ -52,7 +60,8 @@ final class Conversion {
             byte @Nullable [] bytes,
             Stages.Side side,
             Stages stages,
-            StreamSchema stream) {
+            StreamSchema stream,
+            Trial trial) {
         OwnJson own = bytes == null || side.parsing().kind() == Parsing.Kind.PLAIN || isVerbatim(converted, bytes)
                 ? null
                 : OwnJson.of(bytes, side.parsing());
@@ -69,7 +78,7 @@ final class Conversion {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }
-        requireFit(own, text.bytes(), stream.columns(), stages, stream);
+        requireFit(own, text.bytes(), stream.columns(), stages, stream, trial);
         return text;
     }
 
@@ -93,7 +102,12 @@ final class Conversion {
 
     /** A misfit in a field that the stream ignores does no harm. */
     private static void requireFit(
-            OwnJson own, byte @Nullable [] result, List<Column> columns, Stages stages, StreamSchema stream) {
+            OwnJson own,
+            byte @Nullable [] result,
+            List<Column> columns,
+            Stages stages,
+            StreamSchema stream,
+            Trial trial) {
         List<OwnJson.Value> misfits = own.misfits();
         if (misfits.isEmpty()) {
             return;
@@ -102,7 +116,9 @@ final class Conversion {
         for (Column column : columns) {
             Predicate<OwnJson.Value> origin = origins.of(column.name());
             for (OwnJson.Value misfit : misfits) {
-                if (origin.test(misfit) && wouldHarm(misfit, column, stream)) {
+                if (origin.test(misfit)
+                        && wouldHarm(misfit, column, stream)
+                        && !trial.leaves(own, misfit, other -> origins.hasSame(column.name(), other))) {
                     throw refusal(
                             "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
                                     .formatted(misfit.sent(), misfit.place().field(), misfit.made()));

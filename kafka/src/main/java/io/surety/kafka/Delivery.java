@@ -35,6 +35,7 @@ final class Delivery {
     /** About what Connect holds for a record, beside its value. */
     private static final int RECORD_BYTES = 512;
 
+    private static final System.Logger LOG = System.getLogger(Delivery.class.getName());
     private static final int MAX_REASONS = 10;
     private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -51,7 +52,11 @@ final class Delivery {
     /** The records with a reading in the future, which is the one refusal that a replay may not repeat, and no letter yet. */
     private final ArrayDeque<Letter> early = new ArrayDeque<>();
 
-    private boolean anyWasEarly;
+    /** The indexes of all records with such a reading. */
+    private final BitSet future = new BitSet();
+
+    /** Whether {@link #readings} are the copies that {@link TableOrder} asked for. */
+    private boolean copies;
 
     private ReadingBatch readings;
 
@@ -108,14 +113,49 @@ final class Delivery {
     /** After its send was abandoned. Readings of revoked partitions are left out. */
     void sendAgain() {
         if (isUnjudged()) {
-            int[] kept = IntStream.range(0, readings.size())
-                    .filter(reading -> ends.containsKey(partitionOf(records.get(recordOf[reading]))))
-                    .toArray();
-            readings = readings.select(kept);
-            recordOf = Arrays.stream(kept).map(reading -> recordOf[reading]).toArray();
-            rowOf = Arrays.stream(kept).map(reading -> rowOf[reading]).toArray();
+            keepOnly(IntStream.range(0, readings.size()).filter(this::isOwn).toArray());
             verdicts = send();
         }
+    }
+
+    /** Once it has its verdicts, sends a later copy of each change that lost to the one before it. Returns whether any did. */
+    boolean sendCopies(TableOrder order) {
+        if (copies || !readings.schema().ofTable()) {
+            return false;
+        }
+        int timeColumn = readings.schema().timeColumn();
+        Map<Integer, Long> movedMs = new TreeMap<>();
+        for (int reading = 0; reading < readings.size(); reading++) {
+            Verdict verdict = verdicts.resultNow().of(reading);
+            if (!verdict.refused()) {
+                long placedMs = order.place(records.get(recordOf[reading]), readings, reading, verdict);
+                if (placedMs != readings.longs(timeColumn)[reading] && isOwn(reading)) {
+                    movedMs.put(reading, placedMs);
+                }
+            }
+        }
+        if (movedMs.isEmpty()) {
+            return false;
+        }
+        noteRefusals();
+        copies = true;
+        keepOnly(movedMs.keySet().stream().mapToInt(Integer::intValue).toArray());
+        int copy = 0;
+        for (long timeMs : movedMs.values()) {
+            readings.longs(timeColumn)[copy++] = timeMs;
+        }
+        verdicts = send();
+        return true;
+    }
+
+    private boolean isOwn(int reading) {
+        return ends.containsKey(partitionOf(records.get(recordOf[reading])));
+    }
+
+    private void keepOnly(int[] kept) {
+        readings = readings.select(kept);
+        recordOf = Arrays.stream(kept).map(reading -> recordOf[reading]).toArray();
+        rowOf = Arrays.stream(kept).map(reading -> rowOf[reading]).toArray();
     }
 
     private boolean isUnjudged() {
@@ -133,7 +173,7 @@ final class Delivery {
 
     /** Whether a reading that it refused could be saved, if the record were judged again. */
     boolean mustNotBeReplayed() {
-        return anyWasEarly && !offsets.keepsNotes();
+        return !future.isEmpty() && !offsets.keepsNotes();
     }
 
     long bytes() {
@@ -166,16 +206,7 @@ final class Delivery {
 
     /** Once it has its verdicts, starts the letters that need no note. */
     void report(DeadLetters deadLetters) {
-        BitSet future = new BitSet();
-        for (Verdicts.Run run : verdicts.resultNow().runs()) {
-            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                if (run.verdict() == Verdict.FUTURE) {
-                    future.set(recordOf[reading]);
-                }
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
-            }
-        }
-        anyWasEarly = !future.isEmpty();
+        noteRefusals();
         reasons.forEach((index, each) -> {
             Letter letter = new Letter(records.get(index), String.join("\n", each));
             if (future.get(index)) {
@@ -185,6 +216,25 @@ final class Delivery {
             }
         });
         forgetRevokedEarly();
+    }
+
+    private void noteRefusals() {
+        for (Verdicts.Run run : verdicts.resultNow().runs()) {
+            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
+                if (copies) {
+                    // A dead letter would deny that the record counts.
+                    SinkRecord record = records.get(recordOf[reading]);
+                    LOG.log(
+                            System.Logger.Level.WARNING,
+                            "Record %d of %s takes effect only at its own time: %s"
+                                    .formatted(record.originalKafkaOffset(), partitionOf(record), run.detail()));
+                    continue;
+                } else if (run.verdict() == Verdict.FUTURE) {
+                    future.set(recordOf[reading]);
+                }
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
+            }
+        }
     }
 
     /** Whether the letters that it has started are written by the deadline. Throws if one never will be. */

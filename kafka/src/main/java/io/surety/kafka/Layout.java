@@ -15,8 +15,21 @@ interface Layout {
      *
      * @param keys {@link TopicKeys} that the result may lack
      * @param hasAllKeys whether those are all that the topic has now, so that the result itself may expire
+     * @param spreadKeys all that it has now, if they are needed and are too many for that; see {@link SpreadKeys}
      */
-    record Base(long windowEnd, String digest, String keys, boolean hasAllKeys) {}
+    record Base(long windowEnd, String digest, String keys, boolean hasAllKeys, String spreadKeys) {
+        Base(long windowEnd, String digest, String keys, boolean hasAllKeys) {
+            this(windowEnd, digest, keys, hasAllKeys, TopicKeys.NONE);
+        }
+
+        boolean mayExpire() {
+            return hasAllKeys || !spreadKeys.isEmpty();
+        }
+
+        TopicKeys knownKeys() {
+            return TopicKeys.unpack(spreadKeys.isEmpty() ? keys : spreadKeys);
+        }
+    }
 
     List<Item> of(Results.Line line);
 
@@ -28,6 +41,11 @@ interface Layout {
 
     /** Whether the topic holds nothing, so that empty results need no records. */
     default boolean isIdle() {
+        return false;
+    }
+
+    /** Whether it can do without the failed results that come next. */
+    default boolean ignoresFailures() {
         return false;
     }
 

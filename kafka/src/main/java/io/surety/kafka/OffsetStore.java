@@ -17,8 +17,11 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 final class OffsetStore {
     private OffsetStore() {}
 
-    /** Only before the task has given Connect a record, since it may borrow the producer for a transaction. */
-    static void store(OffsetStorageReader reader, Map<String, ?> partition, Map<String, ?> offset)
+    /**
+     * Only before the task has given Connect a record, since it may borrow the producer for a transaction. Returns false
+     * if this version of Connect lacks the parts.
+     */
+    static boolean store(OffsetStorageReader reader, Map<String, ?> partition, Map<String, ?> offset)
             throws InterruptedException {
         Future<?> stored = Internals.orWarn(
                 "a source with no " + Settings.FROM + " can skip results if its worker dies before it stores an offset",
@@ -27,6 +30,7 @@ final class OffsetStore {
             if (stored != null) {
                 stored.get();
             }
+            return stored != null;
         } catch (ExecutionException e) {
             throw new ConnectException("cannot store the first offset", e);
         }

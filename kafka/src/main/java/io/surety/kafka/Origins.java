@@ -24,8 +24,7 @@ final class Origins {
     }
 
     Predicate<OwnJson.Value> of(String column) {
-        Set<String> names = stages.sourcesOf(column);
-        Predicate<String> leadsThere = name -> name.isEmpty() || names.contains(name) || names.contains(name.strip());
+        Predicate<String> leadsThere = leadsTo(column);
         Predicate<OwnJson.Value> placed = value -> value.place().allFieldsAre(leadsThere);
         Predicate<OwnJson.Value> named = value -> leadsThere.test(value.place().field());
         if (after == null) {
@@ -39,6 +38,21 @@ final class Origins {
         return value -> named.test(value)
                 ? held.contains(value.madeText()) || !untraced.isEmpty()
                 : untraced.contains(value.madeText());
+    }
+
+    /** Whether another result of the transforms has the same values for a column. */
+    boolean hasSame(String column, OwnJson other) {
+        Predicate<OwnJson.Value> placed = value -> value.place().allFieldsAre(leadsTo(column));
+        return after != null
+                && after.stream()
+                        .filter(placed)
+                        .toList()
+                        .equals(other.values().stream().filter(placed).toList());
+    }
+
+    private Predicate<String> leadsTo(String column) {
+        Set<String> names = stages.sourcesOf(column);
+        return name -> name.isEmpty() || names.contains(name) || names.contains(name.strip());
     }
 
     private static Set<String> textsOf(List<OwnJson.Value> values, Predicate<OwnJson.Value> chosen) {

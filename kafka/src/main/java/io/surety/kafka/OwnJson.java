@@ -13,15 +13,18 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A key or value as Kafka has it, if that is JSON. It shows what JsonConverter and transforms lose without a word.
  *
+ * @param whole the payload, or its envelope
  * @param schema in JsonConverter's form; missing if that converter is given none
  * @param hasMore whether anything follows the first JSON value, which is all that the converter reads
  */
-record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
+record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMore) {
     private static final JsonMapper EXACT = JsonMapper.builder()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -70,10 +73,12 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
                             && isPadding(bytes, parser.currentLocation().getByteOffset()))
                     && hasMore(parser);
             if (parsing.envelopes() && first.has("schema") && first.has("payload")) {
-                return new OwnJson(first.path("schema"), first.path("payload"), hasMore);
+                return new OwnJson(first, first.path("schema"), first.path("payload"), hasMore);
             }
             // Binary data may begin with a digit by chance.
-            return mayBeBinary && first.isNumber() && hasMore ? null : new OwnJson(parsing.schema(), first, hasMore);
+            return mayBeBinary && first.isNumber() && hasMore
+                    ? null
+                    : new OwnJson(first, parsing.schema(), first, hasMore);
         } catch (JacksonException _) {
             return null;
         }
@@ -127,6 +132,21 @@ record OwnJson(JsonNode schema, JsonNode payload, boolean hasMore) {
 
     List<Value> values() {
         return leaves().stream().map(Leaf::toValue).toList();
+    }
+
+    /** Its bytes, with another value wherever a field of that name has this one. */
+    byte[] replacing(Value old, Object other) {
+        return EXACT.writeValueAsBytes(replaced("", whole.deepCopy(), old, EXACT.valueToTree(other)));
+    }
+
+    private static JsonNode replaced(String field, JsonNode node, Value old, JsonNode other) {
+        if (node instanceof ObjectNode object) {
+            object.properties()
+                    .forEach(entry -> entry.setValue(replaced(entry.getKey(), entry.getValue(), old, other)));
+        } else if (node instanceof ArrayNode array) {
+            IntStream.range(0, array.size()).forEach(at -> array.set(at, replaced(field, array.get(at), old, other)));
+        }
+        return node.equals(old.sent) && (old.place.field.isEmpty() || old.place.field.equals(field)) ? other : node;
     }
 
     static boolean isPresent(JsonNode value) {

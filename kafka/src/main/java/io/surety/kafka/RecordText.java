@@ -28,7 +28,11 @@ record RecordText(TextReader.Format format, byte[] bytes) {
      *
      * @param format of those that are already text
      */
-    record Form(TextReader.Format format, Stages stages) {}
+    record Form(TextReader.Format format, Stages stages, Rerun rerun) {
+        Form(TextReader.Format format, Stages stages) {
+            this(format, stages, Rerun.NONE);
+        }
+    }
 
     static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format, Defaults defaults) {
         try {

@@ -3,6 +3,7 @@ package io.surety.kafka;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,10 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
     private static final String TOPIC = "topic";
     private static final String KEYS = "keys";
     private static final String HAS_ALL_KEYS = "has_all_keys";
+    private static final String SPREAD_KEYS = "spread_keys";
 
-    static SourceOffset of(@Nullable Map<String, Object> stored, Settings settings) {
+    static SourceOffset of(OffsetStorageReader offsets, Settings settings) {
+        Map<String, Object> stored = offsets.offset(Map.of(SuretySourceTask.TASK, settings.task()));
         if (stored == null) {
             return new SourceOffset(settings.from(), null, null);
         }
@@ -37,7 +40,8 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
                         base.longValue(),
                         stored.getOrDefault(BASE_DIGEST, "").toString(),
                         stored.getOrDefault(KEYS, TopicKeys.NONE).toString(),
-                        stored.getOrDefault(HAS_ALL_KEYS, false).equals(true)));
+                        stored.getOrDefault(HAS_ALL_KEYS, false).equals(true),
+                        SpreadKeys.read(offsets, settings.task(), stored.get(SPREAD_KEYS))));
     }
 
     Map<String, Object> toMap(String topic) {
@@ -52,6 +56,9 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
             fields.put(TOPIC, topic);
             fields.put(KEYS, base.keys());
             fields.put(HAS_ALL_KEYS, base.hasAllKeys());
+            if (!base.spreadKeys().isEmpty()) {
+                fields.put(SPREAD_KEYS, SpreadKeys.digestOf(base.spreadKeys()));
+            }
         }
         return fields;
     }

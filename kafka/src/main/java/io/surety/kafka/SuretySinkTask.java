@@ -30,7 +30,13 @@ public final class SuretySinkTask extends SinkTask {
 
     private static final long REVISIT_MS = 100;
 
-    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Intake intake, Backlog backlog) {}
+    private record Started(
+            Settings settings,
+            RecordText.Form form,
+            ClusterApi cluster,
+            Offsets offsets,
+            Intake intake,
+            Backlog backlog) {}
 
     private @Nullable Started started;
     private @Nullable SuretyClient client;
@@ -53,8 +59,10 @@ public final class SuretySinkTask extends SinkTask {
         Settings settings = new Settings(Settings.ofSink(), Parsing.withConverters(given, reporter));
         Offsets offsets = new Offsets(consumerOf(context));
         LetterDates.renewIn(reporter);
+        RecordText.Form form = settings.form();
         started = new Started(
                 settings,
+                form.stages().foreign() ? new RecordText.Form(form.format(), form.stages(), Rerun.of(context)) : form,
                 settings.cluster(),
                 offsets,
                 new Intake(context),
@@ -100,11 +108,7 @@ public final class SuretySinkTask extends SinkTask {
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
-                            records,
-                            writer.writer().schema(),
-                            task.settings().form(),
-                            task.offsets(),
-                            Sender.of(writer)));
+                            records, writer.writer().schema(), task.form(), task.offsets(), Sender.of(writer)));
         }
     }
 

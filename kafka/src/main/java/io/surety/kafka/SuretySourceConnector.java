@@ -99,12 +99,14 @@ public final class SuretySourceConnector extends SourceConnector {
     @Override
     public boolean alterOffsets(Map<String, String> given, Map<Map<String, ?>, Map<String, ?>> offsets) {
         offsets.forEach((partition, offset) -> {
-            if (offset != null
-                    && !(partition.get(SuretySourceTask.TASK) instanceof String
-                            && offset.get(SuretySourceTask.FROM) instanceof Number)) {
+            if (offset == null || partition.containsKey(SpreadKeys.PART)) {
+                return;
+            }
+            if (!(partition.get(SuretySourceTask.TASK) instanceof String
+                    && offset.get(SuretySourceTask.FROM) instanceof Number)) {
                 throw new ConnectException("a partition is {\"task\": NAME}, and its offset {\"from\": WINDOW_END}");
             }
-            if (offset != null && Settings.byRow(given) && !offset.containsKey(SuretySourceTask.BASE)) {
+            if (Settings.byRow(given) && !offset.containsKey(SuretySourceTask.BASE)) {
                 throw new ConnectException(
                         "records by row cannot skip results, since rows that went meanwhile would stay: empty the topic and delete the offsets");
             }

@@ -55,6 +55,8 @@ public final class SuretySourceTask extends SourceTask {
     private boolean startIsFixed;
 
     private boolean hasWritten;
+    /** As this run last stored them. */
+    private String spreadKeys = TopicKeys.NONE;
 
     @Override
     public String version() {
@@ -65,8 +67,7 @@ public final class SuretySourceTask extends SourceTask {
     public void start(Map<String, String> given) {
         Settings settings = new Settings(Settings.ofSource(), given);
         ClusterApi cluster = settings.cluster();
-        SourceOffset stored =
-                SourceOffset.of(context.offsetStorageReader().offset(Map.of(TASK, settings.task())), settings);
+        SourceOffset stored = SourceOffset.of(context.offsetStorageReader(), settings);
         taskId = stored.taskId();
         written = stored.base() == null || stored.base().digest().isEmpty() ? null : stored.base();
         firstUnwritten = Objects.requireNonNullElse(stored.from(), Long.MIN_VALUE);
@@ -122,7 +123,7 @@ public final class SuretySourceTask extends SourceTask {
                 try {
                     followFrom(settings, cluster, base, base.windowEnd());
                 } catch (SuretyException e) {
-                    if (e.code() != ErrorCode.GONE || !base.hasAllKeys() || hasWritten) {
+                    if (e.code() != ErrorCode.GONE || !base.mayExpire() || hasWritten) {
                         throw e;
                     }
                 }
@@ -158,6 +159,9 @@ public final class SuretySourceTask extends SourceTask {
             throws InterruptedException {
         Results.Builder query = query(settings, cluster).rows(settings.rows());
         Optional.ofNullable(from).ifPresent(query::from);
+        if (layout.ignoresFailures()) {
+            query.afterFailure();
+        }
         try (Results results = query.open()) {
             if (from == null && results.startsAtFirst()) {
                 taskId = results.taskId().orElseThrow();
@@ -187,12 +191,11 @@ public final class SuretySourceTask extends SourceTask {
     }
 
     /**
-     * Or a restart would begin at a later "newest" result. Connect stores an offset only for a record, but does so even if
-     * its transaction is aborted, as {@link #poll} asks for this one.
+     * Or a restart would begin at a later "newest" result. Where {@link OffsetStore} is of no use, a record carries the
+     * offset. Connect stores that even if the transaction is aborted, as {@link #poll} asks, unless a transform drops it.
      */
     private void storeStart(Settings settings) throws InterruptedException {
-        if (context.transactionContext() == null) {
-            fixStart(settings, Long.MIN_VALUE);
+        if (fixStart(settings, Long.MIN_VALUE) || context.transactionContext() == null) {
             return;
         }
         ready.put(List.of(new SourceRecord(
@@ -206,12 +209,13 @@ public final class SuretySourceTask extends SourceTask {
                 "{}")));
     }
 
-    private void fixStart(Settings settings, long from) throws InterruptedException {
-        if (!startIsFixed && context.transactionContext() == null) {
-            OffsetStore.store(
-                    context.offsetStorageReader(), Map.of(TASK, settings.task()), offset(settings, null, from));
-        }
+    /** Returns whether it stored the start. */
+    private boolean fixStart(Settings settings, long from) throws InterruptedException {
+        boolean stored = !startIsFixed
+                && OffsetStore.store(
+                        context.offsetStorageReader(), Map.of(TASK, settings.task()), offset(settings, null, from));
         startIsFixed = true;
+        return stored;
     }
 
     /** The next result that is not empty, or else the newest. */
@@ -259,20 +263,31 @@ public final class SuretySourceTask extends SourceTask {
         }
         Map<String, Object> ended = offset(settings, base, windowEnd + 1);
         Map<String, String> partition = Map.of(TASK, settings.task());
-        String topic = settings.topic();
         List<SourceRecord> records = new ArrayList<>(items.size());
-        for (Layout.Item item : items) {
-            records.add(new SourceRecord(
-                    partition,
-                    records.size() + 1 == items.size() ? ended : begun,
-                    topic,
-                    Schema.STRING_SCHEMA,
-                    item.key(),
-                    item.value() == null ? null : Schema.STRING_SCHEMA,
-                    item.value()));
+        for (Layout.Item item : items.subList(0, items.size() - 1)) {
+            records.add(recordOf(settings, item, partition, begun));
         }
+        if (base != null && !base.spreadKeys().equals(spreadKeys)) {
+            spreadKeys = base.spreadKeys();
+            // Each offset needs a record, and the last can be repeated.
+            SpreadKeys.offsetsOf(settings.task(), spreadKeys)
+                    .forEach((part, keys) -> records.add(recordOf(settings, items.getLast(), part, keys)));
+        }
+        records.add(recordOf(settings, items.getLast(), partition, ended));
         hasWritten = true;
         ready.put(records);
+    }
+
+    private static SourceRecord recordOf(
+            Settings settings, Layout.Item item, Map<String, ?> partition, Map<String, ?> offset) {
+        return new SourceRecord(
+                partition,
+                offset,
+                settings.topic(),
+                Schema.STRING_SCHEMA,
+                item.key(),
+                item.value() == null ? null : Schema.STRING_SCHEMA,
+                item.value());
     }
 
     private Map<String, Object> offset(Settings settings, Layout.@Nullable Base base, long from) {

@@ -61,7 +61,14 @@ final class Tombstone {
         RecordText key = RecordText.of(
                 record.key(), record.keySchema(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
         key = Conversion.checked(
-                key, record.key(), record.keySchema(), Originals.keyOf(record), stages.key(), stages, table);
+                key,
+                record.key(),
+                record.keySchema(),
+                Originals.keyOf(record),
+                stages.key(),
+                stages,
+                table,
+                new Trial(record, Rerun.NONE));
         String text = new String(key.bytes(), UTF_8);
         if (record.key() instanceof byte[]
                 ? !Arrays.equals(text.getBytes(UTF_8), key.bytes())

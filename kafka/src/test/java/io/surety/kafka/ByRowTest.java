@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The source's records by row, at a node with a script of results. */
@@ -43,8 +42,11 @@ class ByRowTest {
     private final AtomicInteger requests = new AtomicInteger();
     private HttpServer node;
     private volatile String keyColumn = "1";
+    private List<SourceRecord> written = List.of();
     private String topicName = "out";
     private volatile int oldest;
+    /** No result after this one is decided before it is asked for. */
+    private volatile int newestFailure;
     /** As the task is described. Its results are numbered one by one all the same. */
     private volatile int slideSeconds = 1;
 
@@ -173,23 +175,32 @@ class ByRowTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the keys do not fit in an offset", withExceptions = ConnectException.class)
     void soDoesOneWithVeryManyKeys() throws InterruptedException {
         Map<Integer, Integer> loads = new HashMap<>();
         new Random(1).ints(130_000, 10, Integer.MAX_VALUE).forEach(home -> loads.put(home, 1));
         results = between(complete(loads), FAILURE);
-        SourceRecord last = run(null).stream()
-                .filter(record -> (Long) record.sourceOffset().get("from") <= 50)
-                .toList()
-                .getLast();
+        written = run(null).stream()
+                .takeWhile(record -> !(record.sourceOffset().get("from") instanceof Long from && from > 50))
+                .toList();
+        assertThat(written.subList(loads.size() - 1, written.size()))
+                .allMatch(record -> record.sourceOffset().toString().length() < 600_000);
+        Map<String, Object> offset = new HashMap<>(written.getLast().sourceOffset());
         oldest = 30;
-        assertThat(run(new HashMap<>(last.sourceOffset()))).hasSizeGreaterThan(loads.size());
+        List<SourceRecord> rest = run(offset);
+        assertThat(rest).hasSizeGreaterThan(loads.size());
+        assertThat(compacted(Stream.concat(written.stream(), rest.stream()).toList()))
+                .containsExactlyInAnyOrder("1=12", "9=90");
+
+        written = written.subList(0, loads.size() + 1);
+        assertThatThrownBy(() -> run(offset))
+                .as("with a part of the keys missing")
+                .isInstanceOf(ConnectException.class);
     }
 
     @Test
-    @ExpectedToFail(value = "each failed result ends a subscription over HTTP", withExceptions = AssertionError.class)
     void aLongRunOfFailedResultsIsPassedInAStep() throws InterruptedException {
         results = between(complete(Map.of(1, 12)), FAILURE);
+        newestFailure = 60;
         run(null);
         assertThat(requests).hasValueLessThan(20);
     }
@@ -272,7 +283,7 @@ class ByRowTest {
 
     private List<SourceRecord> run(Map<String, Object> offset) throws InterruptedException {
         SuretySourceTask task = new SuretySourceTask();
-        task.initialize(new StoredOffset(offset));
+        task.initialize(new StoredOffset(written, offset, null));
         task.start(settings());
         List<SourceRecord> records = new ArrayList<>();
         try {
@@ -314,6 +325,12 @@ class ByRowTest {
                 ? Integer.parseInt(query.replaceAll(".*from=(\\d+).*", "$1"))
                 : results.size() - 1;
         while (query.contains("empty=skip") && results.get(from).equals(complete(Map.of()))) {
+            from++;
+        }
+        while (query.contains("after_failure=true")
+                && from >= oldest
+                && from < newestFailure
+                && results.get(from).equals(FAILURE)) {
             from++;
         }
         return from;

@@ -1,6 +1,7 @@
 package io.surety.kafka;
 
 import static io.surety.kafka.Sink.bytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.Column;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -321,10 +323,38 @@ class ConversionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "either field may have been renamed to the column", withExceptions = AssertionError.class)
     void anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing() {
-        assertThat(afterAnotherMakers("{'ts':1,'dev':'a','w':5,'sim':18446744073709551621}", ROW).saved)
-                .containsExactly("a@1000=5");
+        String sent = "{'ts':1,'dev':'a','w':5,'sim':18446744073709551621}";
+        assertThat(withLoadOf(sent, fields -> fields.get("w")).saved).containsExactly("a@1000=5");
+        assertThat(withLoadOf(sent, fields -> fields.get("sim")).saved).isEmpty();
+    }
+
+    @Test
+    void norDoesOneWithItsName() {
+        String sent = "{'ts':1,'dev':'a','w':7,'load':18446744073709551621}";
+        assertThat(withLoadOf(sent, fields -> fields.get("w")).saved).containsExactly("a@1000=7");
+        assertThat(withLoadOf(sent, fields -> (Long) fields.get("load") / 1000).saved)
+                .isEmpty();
+        assertThat(withLoadOf(sent, fields -> Math.min(1, (Long) fields.get("load"))).saved)
+                .isEmpty();
+        assertThat(withLoadOf(sent, fields -> Math.toIntExact((Long) fields.get("load"))).saved)
+                .isEmpty();
+    }
+
+    /** Under another maker's transform, which the sink can run again. */
+    private static Sink withLoadOf(String sent, Function<Map<?, ?>, Object> load) {
+        Map<String, String> settings = json("transforms", "t", "transforms.t.type", "com.example.Reshape");
+        Function<byte[], SinkRecord> stages = bytes -> {
+            Map<?, ?> fields = (Map<?, ?>)
+                    convert(settings, "value", new String(bytes, UTF_8)).value();
+            return Sink.record(
+                    null,
+                    bytes,
+                    SchemaAndValue.NULL,
+                    new SchemaAndValue(null, Map.of("ts", 1, "dev", "a", "load", load.apply(fields))),
+                    2000);
+        };
+        return new Sink(STREAM, settings, (_, bytes) -> stages.apply(bytes)).put(stages.apply(bytes(sent)));
     }
 
     private static Sink afterAnotherMakers(String sent, String result) {

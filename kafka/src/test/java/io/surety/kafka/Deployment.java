@@ -237,11 +237,10 @@ final class Deployment implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 group.initial.rebalance.delay.ms=0
                 """.formatted(BROKER, PORT + 41));
-        Files.writeString(
-                dir.resolve("worker.properties"), """
+        Files.writeString(dir.resolve("worker.properties"), """
                 bootstrap.servers=%s
                 listeners=http://127.0.0.1:%d
-                plugin.path=%s
+                plugin.path=%s,%s
                 plugin.discovery=service_load
                 group.id=workers
                 exactly.once.source.support=enabled
@@ -260,7 +259,8 @@ final class Deployment implements AutoCloseable {
                 heartbeat.interval.ms=1000
                 consumer.session.timeout.ms=6000
                 consumer.heartbeat.interval.ms=1000
-                """.formatted(BROKER, PORT + 42, RELEASE.resolve("kafka-connect")));
+                """.formatted(
+                BROKER, PORT + 42, RELEASE.resolve("kafka-connect"), Reshape.installIn(dir.resolve("plugins"))));
         Files.writeString(
                 dir.resolve("standalone.properties"), Files.readString(dir.resolve("worker.properties")) + """
                 offset.storage.file.filename=offsets

@@ -4,31 +4,48 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.TextReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
 
-/** Delivers records to a stream or table of a time, a text key and a whole number, which saves all that it is sent. */
+/** Delivers records to a stream or table of a time, a text key and a whole number. */
 final class Sink implements Sender {
-    /** As `key@time=value`. */
+    /** All that it is sent, as `key@time=value`. */
     final List<String> saved = new ArrayList<>();
 
     final List<String> letters = new ArrayList<>();
+    Function<String, Verdict> judge = _ -> Verdict.SAVED;
     private final StreamSchema schema;
     private final RecordText.Form form;
     private final Offsets offsets = new Offsets(null);
+    private final Backlog backlog = new Backlog(
+            new DeadLetters(
+                    (_, reason) -> {
+                        letters.add(reason.getMessage());
+                        return CompletableFuture.completedFuture(null);
+                    },
+                    false),
+            offsets,
+            () -> {});
 
     Sink(StreamSchema schema, Map<String, String> settings) {
+        this(schema, settings, Rerun.NONE);
+    }
+
+    Sink(StreamSchema schema, Map<String, String> settings, Rerun rerun) {
         this.schema = schema;
-        this.form = new RecordText.Form(TextReader.Format.NDJSON, Stages.of(settings));
+        this.form = new RecordText.Form(TextReader.Format.NDJSON, Stages.of(settings), rerun);
     }
 
     static byte[] bytes(String json) {
@@ -51,23 +68,24 @@ final class Sink implements Sender {
     }
 
     Sink put(SinkRecord... records) {
-        new Delivery(List.of(records), schema, form, offsets, this)
-                .report(new DeadLetters(
-                        (_, reason) -> {
-                            letters.add(reason.getMessage());
-                            return CompletableFuture.completedFuture(null);
-                        },
-                        false));
+        backlog.add(new Delivery(List.of(records), schema, form, offsets, this));
+        backlog.shrinkTo(0, Duration.ZERO);
+        backlog.throwAnyFailure();
         return this;
     }
 
     @Override
     public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+        Verdicts.Builder verdicts = new Verdicts.Builder();
         for (int row = 0; row < batch.size(); row++) {
             saved.add(batch.strings(1)[row] + "@" + batch.longs(0)[row] + "="
                     + (schema.ofTable() && batch.deletesKey(row) ? "deleted" : batch.longs(2)[row]));
+            Verdict verdict = judge.apply(saved.getLast());
+            if (verdict != Verdict.SAVED) {
+                verdicts.add(row, verdict, "");
+            }
         }
-        return CompletableFuture.completedFuture(Verdicts.allSaved(batch.size()));
+        return CompletableFuture.completedFuture(verdicts.build(batch.size()));
     }
 
     @Override

@@ -206,6 +206,32 @@ class SinkIT {
     }
 
     @Test
+    void anotherMakersTransformIsTriedBeforeACastValueRefusesARecord() throws Exception {
+        List<String> values = List.of(
+                "{\"ts\": 1800000000, \"home\": 1, \"w\": 5, \"sim\": 18446744073709551621}",
+                "{\"ts\": 1800000000, \"home\": 2, \"sim\": 5, \"w\": 18446744073709551621}");
+        declare("reshaped");
+        cluster.advanceClock("reshaped", SECOND * 1000);
+        send("reshaped", null, values);
+        connect(
+                "reshaped",
+                Map.of(
+                        "value.converter",
+                        "org.apache.kafka.connect.json.JsonConverter",
+                        "value.converter.schemas.enable",
+                        "false",
+                        "transforms",
+                        "r",
+                        "transforms.r.type",
+                        Reshape.class.getName(),
+                        "transforms.r.renames",
+                        "w:load"));
+
+        assertThat(totalOnceCommitted("reshaped", 2)).isEqualTo("[[1,1]]");
+        assertThat(letters("reshaped", 1)).extracting(ConsumerRecord::value).containsOnly(values.getLast());
+    }
+
+    @Test
     void aTableTakesTextsNullsAndDeletionsButNoValueInDoubt() throws Exception {
         String value = """
                 {"schema": {"type": "struct", "fields": [{"field": "since", "type": "double"}, {"field": "home", "type": "int64"},
@@ -229,16 +255,29 @@ class SinkIT {
 
     /** Home 1's row is dated after its tombstone, and home 2's before. */
     @Test
-    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
+    void aTombstoneAndItsRowsKeepTheirOrder() throws Exception {
+        declareTable("ordered");
+        change("ordered", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
+        change("ordered", 2, null, 200);
+        connect("ordered", Map.of("key.converter", "org.apache.kafka.connect.storage.StringConverter"));
+        deployment.await("the first commit", () -> committed("ordered") == 2);
+        change("ordered", 1, null, 300);
+        change("ordered", 2, "{\"since\": 1800000000, \"home\": 2, \"fuse\": 16}", 400);
+
+        assertThat(totalOnceCommitted("ordered", 4)).isEqualTo("[[2,0,16]]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a new task has not seen the change before", withExceptions = AssertionError.class)
     void aTombstoneAndItsRowsKeepTheirOrderThroughARestart() throws Exception {
         declareTable("moved");
-        change(1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
-        change(2, null, 200);
+        change("moved", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
+        change("moved", 2, null, 200);
         connect("moved", Map.of("key.converter", "org.apache.kafka.connect.storage.StringConverter"));
         deployment.await("the first commit", () -> committed("moved") == 2);
         restartTask("moved");
-        change(1, null, 300);
-        change(2, "{\"since\": 1800000000, \"home\": 2, \"fuse\": 16}", 400);
+        change("moved", 1, null, 300);
+        change("moved", 2, "{\"since\": 1800000000, \"home\": 2, \"fuse\": 16}", 400);
 
         assertThat(totalOnceCommitted("moved", 4)).isEqualTo("[[2,0,16]]");
     }
@@ -269,8 +308,8 @@ class SinkIT {
         deployment.await("a restart", () -> deployment.rest("POST", path, null).statusCode() < 300);
     }
 
-    private static void change(int home, String row, int millisecond) throws Exception {
-        producer.send(new ProducerRecord<>("moved", 0, SECOND * 1000 + millisecond, "" + home, row))
+    private static void change(String topic, int home, String row, int millisecond) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, SECOND * 1000 + millisecond, "" + home, row))
                 .get();
     }
 

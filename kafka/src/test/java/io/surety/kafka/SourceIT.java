@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.client.ClusterApi;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The source where it cannot end transactions itself. kafka/kill-tests runs it. */
+/** The source before its first record has an offset. kafka/kill-tests runs it. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SourceIT {
     private static final long SECOND = 1_800_000_000;
@@ -58,6 +59,21 @@ class SourceIT {
             cluster.advanceClock("readings", SECOND * 1000);
             decideThrough(cluster, SECOND + 5);
             awaitOffset(deployment, SECOND + 6);
+        }
+    }
+
+    @Test
+    void soIsOneWhoseTransformsDropRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        try (Deployment deployment = new Deployment(dir)) {
+            deployment.start().apply(SinkIT.MANIFEST.replace("NAME", "readings"), false);
+            Map<String, String> settings = new HashMap<>(settings(deployment));
+            settings.putAll(Map.of(
+                    "exactly.once.support", "required",
+                    "transaction.boundary", "connector",
+                    "transforms", "f",
+                    "transforms.f.type", "org.apache.kafka.connect.transforms.Filter"));
+            deployment.createConnector("out", settings);
+            awaitOffset(deployment, Long.MIN_VALUE);
         }
     }
 

@@ -72,7 +72,7 @@ class SourceTaskTest {
 
     private SourceRecord firstRecord() throws InterruptedException {
         SuretySourceTask task = new SuretySourceTask();
-        task.initialize(new StoredOffset(committed, transactions));
+        task.initialize(new StoredOffset(List.of(), committed, transactions));
         task.start(Map.of(
                 "surety.urls", "http://127.0.0.1:" + node.getAddress().getPort(), "surety.task", "t", "topic", "out"));
         try {

@@ -3,39 +3,127 @@ package io.surety.kafka;
 import static io.surety.kafka.ConversionTest.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.Verdict;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TombstoneOrderTest {
     private final Sink sink = new Sink(TABLE, Map.of());
     private long offset;
 
-    @Test
-    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
-    void theTableAlwaysHasTheTopicsLastValueThoughClocksDiffer() {
+    /** The changes of the key `a`. */
+    private final TreeMap<Long, String> table = new TreeMap<>();
+
+    private long newestAllowedMs = Long.MAX_VALUE;
+    private boolean clientRetries;
+
+    @BeforeEach
+    void judgeAsATableDoes() {
+        sink.judge = sent -> {
+            String[] parts = sent.split("[@=]", -1);
+            long timeMs = Long.parseLong(parts[1]);
+            if (timeMs > newestAllowedMs) {
+                return Verdict.FUTURE;
+            }
+            String before = parts[0].equals("a") ? table.putIfAbsent(timeMs, parts[2]) : null;
+            if (before != null && !before.equals(parts[2])) {
+                return Verdict.CONFLICT;
+            }
+            return before != null || clientRetries ? Verdict.DUPLICATE : Verdict.SAVED;
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTableAlwaysHasTheTopicsLastValueThoughClocksDiffer(boolean withResends) {
         Random random = new Random(1);
-        TreeMap<Long, String> table = new TreeMap<>();
         long nowMs = 0;
         for (int round = 0; round < 100; round++) {
             nowMs += 60_000;
             long skewMs = random.nextLong(-8000, 8000);
             boolean deleted = true;
+            List<SinkRecord> counted = new ArrayList<>();
             for (int load = 0; load < 20; load++) {
                 boolean deletes = random.nextBoolean();
-                // Two rows of one second conflict, by any way in.
                 nowMs += random.nextInt(300) + (deletes || deleted ? 0 : 1000);
-                sink.put(deletes ? tombstone(nowMs) : row((nowMs + skewMs) / 1000, load));
-                String[] saved = sink.saved.getLast().split("[@=]", -1);
-                table.putIfAbsent(Long.valueOf(saved[1]), saved[2]);
-                assertThat(table.lastEntry().getValue()).isEqualTo(deletes ? "deleted" : "" + load);
+                long ownMs = deletes ? nowMs : (nowMs + skewMs) / 1000 * 1000;
+                String value = deletes ? "deleted" : "" + load;
+                // Two changes of one time conflict, by any way in.
+                boolean conflicts = !table.getOrDefault(ownMs, value).equals(value);
+                String expected = conflicts ? table.lastEntry().getValue() : value;
+                SinkRecord record = deletes ? tombstone(ownMs) : row(ownMs / 1000, load);
+                clientRetries = withResends && round > 0 && random.nextBoolean();
+                sink.letters.clear();
+                sink.put(record);
+                if (!conflicts) {
+                    counted.add(record);
+                }
+                if (withResends) {
+                    sink.put(counted.get(random.nextInt(counted.size())));
+                }
+                assertThat(table.lastEntry().getValue()).isEqualTo(expected);
+                assertThat(sink.letters).hasSize(conflicts ? 1 : 0);
                 deleted = deletes;
             }
         }
+    }
+
+    @Test
+    void aReplayFromAnyOffsetChangesNothing() {
+        List<SinkRecord> topic = new ArrayList<>();
+        for (int second = 0; second < 60; second += 3) {
+            topic.addAll(List.of(row(second + 1, second), tombstone(second * 1000L + 600), row(second, -second)));
+        }
+        sink.put(topic.toArray(SinkRecord[]::new));
+        Map<Long, String> before = Map.copyOf(table);
+        assertThat(table.lastEntry().getValue()).isEqualTo("-57");
+        for (int from = 0; from < topic.size(); from++) {
+            Sink restarted = new Sink(TABLE, Map.of());
+            restarted.judge = sink.judge;
+            assertThat(restarted.put(topic.stream().skip(from).toArray(SinkRecord[]::new)).letters)
+                    .isEmpty();
+            assertThat(table).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aPlannedChangeAndHistoryKeepTheirTimes() {
+        sink.put(row(100, 4), tombstone(50_000), row(1, 5));
+        assertThat(sink.saved).containsExactly("a@100000=4", "a@50000=deleted", "a@1000=5");
+    }
+
+    @Test
+    void rowsAmongThemselvesGoByTheirOwnTimes() {
+        sink.put(row(2, 4), row(1, 5), tombstone(6500), row(4, 6), row(3, 7), row(5, 8));
+        assertThat(table.values()).containsExactly("5", "4", "7", "6", "8", "deleted", "6", "8");
+    }
+
+    @Test
+    void aResendIsHarmlessThoughItsKeyWasForgotten() {
+        sink.put(row(1, 4), row(20, 5));
+        sink.put(IntStream.range(0, TableOrder.MOST_KEYS)
+                .mapToObj(key -> record("{'ts':20,'dev':'%d','load':1}".formatted(key), 0))
+                .toArray(SinkRecord[]::new));
+        sink.put(tombstone(20_500), row(20, 5));
+        assertThat(table.lastEntry().getValue()).isEqualTo("deleted");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a resend is the same record", withExceptions = AssertionError.class)
+    void aKeyCanGetItsValueBackWithinTheSecond() {
+        sink.put(row(2, 5), tombstone(2500), row(2, 5));
+        assertThat(table.lastEntry().getValue()).isEqualTo("5");
     }
 
     @Test
@@ -53,6 +141,7 @@ class TombstoneOrderTest {
     /** At a clock of 1.5 s, only the first is past `ahead`. */
     @Test
     void aFutureRowTakesNoChangeAlong() {
+        newestAllowedMs = 1500 + TABLE.aheadMs();
         sink.put(row((2000 + TABLE.aheadMs()) / 1000, 4), tombstone(2500), row(3, 5));
         assertThat(sink.saved).endsWith("a@2500=deleted", "a@3000=5");
     }

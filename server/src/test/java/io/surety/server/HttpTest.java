@@ -413,6 +413,14 @@ class HttpTest {
     }
 
     @Test
+    void aSubscriberMayAskToLeapFailures() throws Exception {
+        try (Socket socket = send("GET /v1/tasks/t/results?from=100&limit=1&after_failure=true HTTP/1.0\r\n\r\n")) {
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+        }
+        assertThat(gateway.query.tracking().leaps()).isEqualTo(ResultQuery.Leaps.OVER_IDLE_AND_FAILED);
+    }
+
+    @Test
     void readsNoFurtherAheadThanASlowSubscriberAndClosesWithIt() throws Exception {
         gateway.padding = " ".repeat(1 << 20);
         try (Socket socket = send("GET /v1/tasks/t/results HTTP/1.1\r\n\r\n")) {

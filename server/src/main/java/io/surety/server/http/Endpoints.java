@@ -87,6 +87,7 @@ public final class Endpoints {
                         "key",
                         "share",
                         "empty",
+                        "after_failure",
                         "progress",
                         "task_id"),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
@@ -182,7 +183,8 @@ public final class Endpoints {
         return new ResultQuery.Tracking(
                 clusterId,
                 taskId == null ? null : ScopedId.resolve(clusterId, HexFormat.fromHexDigitsToLong(taskId)),
-                parameters.flag("progress"));
+                parameters.flag("progress"),
+                parameters.flag("after_failure") ? ResultQuery.Leaps.OVER_IDLE_AND_FAILED : ResultQuery.Leaps.NEVER);
     }
 
     private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {

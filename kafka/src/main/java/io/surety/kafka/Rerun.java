@@ -1,0 +1,56 @@
+package io.surety.kafka;
+
+import static io.surety.kafka.Internals.fieldOf;
+
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.connect.connector.ConnectRecord;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.storage.Converter;
+import org.jspecify.annotations.Nullable;
+
+/** A connector's converters and transforms, to learn what they would make of a record with another value. */
+interface Rerun {
+    Rerun NONE = (_, _) -> null;
+
+    /** Null if they drop it. */
+    @Nullable
+    SinkRecord with(SinkRecord record, byte[] value) throws ReflectiveOperationException;
+
+    static Rerun of(SinkTaskContext context) {
+        Rerun rerun = Internals.orWarn("a cast value can refuse a record though the stream ignores it", () -> {
+            Converter keys = (Converter) fieldOf(context.errantRecordReporter(), "keyConverter");
+            Converter values = (Converter) fieldOf(context.errantRecordReporter(), "valueConverter");
+            Object chain = fieldOf(fieldOf(context, "sinkTask"), "transformationChain");
+            List<?> stages = (List<?>) fieldOf(chain, "transformationStages");
+            return (record, bytes) -> {
+                String topic = record.originalTopic();
+                SchemaAndValue key = keys.toConnectData(topic, Originals.keyOf(record));
+                SchemaAndValue value = values.toConnectData(topic, bytes);
+                return through(
+                        stages,
+                        record.newRecord(
+                                topic,
+                                record.originalKafkaPartition(),
+                                key.schema(),
+                                key.value(),
+                                value.schema(),
+                                value.value(),
+                                record.timestamp()));
+            };
+        });
+        return Objects.requireNonNullElse(rerun, NONE);
+    }
+
+    private static @Nullable SinkRecord through(List<?> stages, SinkRecord given) throws ReflectiveOperationException {
+        SinkRecord record = given;
+        for (int index = 0; record != null && index < stages.size(); index++) {
+            Object stage = stages.get(index);
+            record = (SinkRecord)
+                    stage.getClass().getMethod("apply", ConnectRecord.class).invoke(stage, record);
+        }
+        return record;
+    }
+}
