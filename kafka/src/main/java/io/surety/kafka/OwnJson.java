@@ -75,10 +75,10 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
             if (parsing.envelopes() && first.has("schema") && first.has("payload")) {
                 return new OwnJson(first, first.path("schema"), first.path("payload"), hasMore);
             }
-            // Binary data may begin with a digit by chance.
-            return mayBeBinary && first.isNumber() && hasMore
-                    ? null
-                    : new OwnJson(first, parsing.schema(), first, hasMore);
+            // Binary data may begin as a number or a text does by chance.
+            boolean hasFields =
+                    !(first.isArray() ? first.path(0) : first).propertyNames().isEmpty();
+            return mayBeBinary && !hasFields && hasMore ? null : new OwnJson(first, parsing.schema(), first, hasMore);
         } catch (JacksonException _) {
             return null;
         }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The source's records by row, at a node with a script of results. */
@@ -179,9 +180,7 @@ class ByRowTest {
         Map<Integer, Integer> loads = new HashMap<>();
         new Random(1).ints(130_000, 10, Integer.MAX_VALUE).forEach(home -> loads.put(home, 1));
         results = between(complete(loads), FAILURE);
-        written = run(null).stream()
-                .takeWhile(record -> !(record.sourceOffset().get("from") instanceof Long from && from > 50))
-                .toList();
+        written = recordsThrough(50);
         assertThat(written.subList(loads.size() - 1, written.size()))
                 .allMatch(record -> record.sourceOffset().toString().length() < 600_000);
         Map<String, Object> offset = new HashMap<>(written.getLast().sourceOffset());
@@ -195,6 +194,23 @@ class ByRowTest {
         assertThatThrownBy(() -> run(offset))
                 .as("with a part of the keys missing")
                 .isInstanceOf(ConnectException.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the base stands still while they are withheld", withExceptions = ConnectException.class)
+    void soDoesOneWithVeryManyWithheld() throws InterruptedException {
+        Map<Integer, Integer> loads = new HashMap<>();
+        new Random(1).ints(130_000, 10, Integer.MAX_VALUE).forEach(home -> loads.put(home, 1));
+        results = between(complete(loads), new Result(Map.of(1, 12), loads.keySet()));
+        written = recordsThrough(50);
+        oldest = 30;
+        assertThat(run(new HashMap<>(written.getLast().sourceOffset()))).hasSizeGreaterThan(loads.size());
+    }
+
+    private List<SourceRecord> recordsThrough(long lastFrom) throws InterruptedException {
+        return run(null).stream()
+                .takeWhile(record -> !(record.sourceOffset().get("from") instanceof Long from && from > lastFrom))
+                .toList();
     }
 
     @Test

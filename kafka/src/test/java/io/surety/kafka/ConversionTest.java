@@ -341,6 +341,16 @@ class ConversionTest {
                 .isEmpty();
     }
 
+    @Test
+    void binaryDataThatBeginsAsJsonDoesIsItsConvertersToRead() {
+        for (String own : List.of("'00:1b:44:11:3a:b7'00:1b", "''2", "{}2", "[]2", "[2]2", "null 2")) {
+            SinkRecord record = Sink.record(null, bytes(own), SchemaAndValue.NULL, convert(Map.of(), "value", ROW), 0);
+            assertThat(new Sink(STREAM, Map.of("value.converter", "com.example.Avro")).put(record).saved)
+                    .as(own)
+                    .containsExactly("a@1000=5");
+        }
+    }
+
     /** Under another maker's transform, which the sink can run again. */
     private static Sink withLoadOf(String sent, Function<Map<?, ?>, Object> load) {
         Map<String, String> settings = json("transforms", "t", "transforms.t.type", "com.example.Reshape");

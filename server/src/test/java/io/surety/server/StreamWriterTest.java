@@ -115,7 +115,7 @@ class StreamWriterTest {
                 .daemon()
                 .start(() -> writer.send(readings(0, 60_000)).join());
         while (large.getState() != Thread.State.WAITING) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
 
         ReadingBatch small = parts.getLast().readings();

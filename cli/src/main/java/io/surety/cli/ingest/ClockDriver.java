@@ -20,7 +20,6 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
     private final StreamSchema schema;
     private final Timeline.Span span;
     private final Destination destination;
-    private final Report report;
     private final Replay.Settings settings;
     private final LoadNotes notes;
     private final BatchNotes batchNotes;
@@ -49,7 +48,6 @@ final class ClockDriver implements TimeSorter.RowSink, Closeable {
         this.schema = schema;
         this.span = span;
         this.destination = destination;
-        this.report = report;
         this.settings = settings;
         notes = new LoadNotes(settings.notesDirectory(), clock, settings.messages());
         batchNotes = new BatchNotes(settings.notesDirectory());
