@@ -31,6 +31,8 @@ const rowOf = (task) => page.locator("#tasks tr", { has: page.getByRole("link", 
 
 const setClock = (now) => cluster.post("streams/past/clock", "application/json", JSON.stringify({ now }));
 
+const rewrite = (url, change) => page.route(url, async (route) => route.fulfill({ body: change(await (await route.fetch()).text()) }));
+
 before(async () => {
   cluster = await startCluster();
   cluster.surety(JSON.stringify(MANIFEST), "apply", "-");
@@ -46,7 +48,10 @@ beforeEach(async () => {
   page.setDefaultTimeout(30_000);
 });
 
-afterEach(() => page.close());
+afterEach(async () => {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+});
 
 after(async () => {
   clearInterval(sending);
@@ -67,24 +72,16 @@ test("a row has all its digits", async () => {
 });
 
 test("a small bound is rounded up, though the node writes it with an exponent", async () => {
-  await page.route("**/v1/status?", async (route) => {
-    const status = await (await route.fetch()).text();
-    await route.fulfill({ body: status.replaceAll('"max_rank_error":0.0,', '"max_rank_error":4.613551401869159E-4,') });
-  });
+  await rewrite("**/v1/status?", (status) => status.replaceAll('"max_rank_error":0.0,', '"max_rank_error":4.613551401869159E-4,'));
   await page.goto(cluster.url);
   await rowOf("fleet").filter({ hasText: "rank error ≤ 0.00047" }).waitFor();
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a result that lacks what a restore gave up says so", async () => {
-  await page.route(/\/v1\/tasks\/fleet\//, async (route) => {
-    const results = await (await route.fetch()).text();
-    await route.fulfill({ body: results.replaceAll('"quality":{', `"quality":{"gap":[${START},${START + 3}],`) });
-  });
+  await rewrite(/\/v1\/tasks\/fleet\//, (results) => results.replaceAll('"quality":{', `"quality":{"gap":[${START},${START + 3}],`));
   await page.goto(`${cluster.url}/#task=fleet`);
   await see("#top", "a restore gave up the readings from 14 Nov 2023, 23:13:20 to 14 Nov 2023, 23:13:23");
   await see("#history figcaption", "most (exact, with a gap)");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a timestamp in a row is a time, in the reader's zone", async () => {
@@ -99,6 +96,34 @@ test("a task whose results all fail is not green, and says why", async () => {
   assert.deepEqual(await rowOf("broken").locator(".good").allTextContents(), []);
   assert.match(await rowOf("broken").textContent(), /failing.*zero/);
   await see("#misses tr", /broken.*failed.*zero/);
+});
+
+test("a task whose query has stopped failing is shown as recovered", async () => {
+  await rewrite("**/v1/status?", (status) => status.replaceAll('"failed":0,', '"failed":1,'));
+  await page.goto(cluster.url);
+  await rowOf("fleet").filter({ hasText: /recovered.*1 of \d+ failed/ }).waitFor();
+});
+
+test("a null is not the text null, and neither spaces nor small decimals are changed", async () => {
+  const rows = [["a  b", 1e-7], ["null", 1], [null, 2]];
+  const shape = { columns: ["feeder", "total"], types: { feeder: "VARCHAR", total: "DECIMAL(18,9)" }, rows };
+  await rewrite("**/v1/tasks/homes/top*", (result) => JSON.stringify({ ...JSON.parse(result), ...shape }));
+  await page.goto(`${cluster.url}/#task=homes`);
+  await see("#top", "3 of 3 rows");
+  assert.deepEqual(await page.locator("#top td").allInnerTexts(), ["a  b", "0.0000001", "null", "1", "null", "2"]);
+  assert.deepEqual(await page.locator("#top tr:has(td i)").allTextContents(), ["null2"]);
+});
+
+test("missing nodes come first, and a hold's cause is in the reader's zone", async () => {
+  await rewrite("**/v1/status?", (text) => {
+    const status = { ...JSON.parse(text), reasons: ["it has no leader"] };
+    status.nodes[1].state = "unreachable";
+    status.streams[0].held = { first: START, last: START, until: START + 900, cause: "the second that ended at 2023-11-14T22:13:20Z" };
+    return JSON.stringify(status);
+  });
+  await page.goto(cluster.url);
+  await see("#problems", /is unreachable.*it has no leader/);
+  await see("#streams", "ended at 14 Nov 2023, 23:13:20");
 });
 
 test("a task whose results are all delayed is not shown as well, though it runs", async () => {

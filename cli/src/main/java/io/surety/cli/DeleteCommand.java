@@ -28,7 +28,7 @@ final class DeleteCommand implements Callable<Integer> {
     @Parameters(
             index = "0",
             paramLabel = "task|stream|webhook",
-            description = "A stream that a task reads cannot be deleted.")
+            description = "A table is a stream here. One that a task reads cannot be deleted.")
     Kind kind = Kind.TASK;
 
     @Parameters(index = "1", paramLabel = "NAME", description = "Its name in the manifest.")
@@ -50,7 +50,8 @@ final class DeleteCommand implements Callable<Integer> {
             case STREAM -> cluster.api().deleteStream(name);
         }
         System.out.println("Deleted " + kind + " " + name + ".");
-        givenUp.forEach(loss -> System.out.println("  With it goes " + loss + ". A stream's `retain` would keep it."));
+        givenUp.forEach(loss ->
+                System.out.println("  With it goes " + loss + ". A longer `retain` of what it read would keep that."));
         return 0;
     }
 }

@@ -56,8 +56,8 @@ export function showCluster(status) {
 export function problems(status) {
   const unreachable = status.nodes.filter((node) => node.state === "unreachable");
   return [
-    ...status.reasons.map((reason) => `This node has not caught up: ${reason}`),
     ...unreachable.map((node) => `${node.id} is unreachable`),
+    ...status.reasons.map((reason) => `This node has not caught up: ${reason}`),
     ...status.missing_replicas,
     ...(status.webhooks ?? [])
       .filter((webhook) => webhook.state === "failing")

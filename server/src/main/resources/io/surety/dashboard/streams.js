@@ -1,7 +1,7 @@
 // Each stream's clock, what it holds open, and what it has refused.
 
 import { show, tableOf, toned } from "./dom.js";
-import { listed, number, time } from "./format.js";
+import { listed, number, time, withLocalTimes } from "./format.js";
 
 function refused(counts) {
   if (!counts) return toned("faint", "unknown");
@@ -11,7 +11,7 @@ function refused(counts) {
 function held(stream) {
   if (!stream.held) return stream.refused ? "none" : toned("faint", "unknown");
   const { first, last, until, cause } = stream.held;
-  return toned("warn", `${last - first + 1} s, the first until ${time(until * 1000)} at most: ${cause}`);
+  return toned("warn", `${last - first + 1} s, the first until ${time(until * 1000)} at most: ${withLocalTimes(cause)}`);
 }
 
 /** Derived streams are shown under the tasks that they serve. */

@@ -5,13 +5,14 @@ import { bound, seconds, withLocalTimes, words } from "./format.js";
 import { keptShare } from "./record.js";
 import { choosing } from "./session.js";
 
-const TONES = { kept: "good", degraded: "warn", delayed: "bad", failing: "bad" };
+const TONES = { kept: "good", degraded: "warn", recovered: "warn", delayed: "bad", failing: "bad" };
 
 /** A task that runs need not be keeping its contract. */
 function stateOf({ state, recent }) {
   if (state !== "running" || !recent) return state;
-  if (recent.failed > 0) return "failing";
   if (recent.delayed > 0) return "delayed";
+  // The node says "failing" itself while the newest result has failed.
+  if (recent.failed > 0) return "recovered";
   return recent.degraded > 0 ? "degraded" : "kept";
 }
 

@@ -13,8 +13,10 @@ let known = { task: null, types: {} };
 export const typeOf = (task, name) => (known.task === task.id ? known.types[name] : undefined);
 
 function cell(value, type) {
-  if (value !== null && type === "TIMESTAMP") return timestamp(value);
-  return value !== null && type === "DOUBLE" ? html("span", { title: value }, brief(value)) : String(value);
+  if (value === null) return html("i", { class: "faint" }, "null");
+  if (type === "TIMESTAMP") return timestamp(value);
+  if (type === "DOUBLE") return html("span", { title: value }, brief(value));
+  return typeof value === "number" ? number(value).replaceAll(",", "") : String(value);
 }
 
 /** A key of several columns is typed with commas between them, and a comma inside one as \, is. */

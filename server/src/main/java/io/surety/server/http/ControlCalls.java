@@ -83,12 +83,7 @@ record ControlCalls(Gateway gateway) {
     CompletableFuture<Reply> removeNode(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         return gateway.removeNodes(List.of(request.name().split(",", -1)), dryRun)
-                .thenApply(givesUp -> {
-                    ObjectNode reply =
-                            Json.MAPPER.createObjectNode().put(dryRun ? "removable" : "removed", request.name());
-                    givesUp.forEach(loss -> reply.withArrayProperty("gives_up").add(loss));
-                    return Reply.ok(reply);
-                });
+                .thenApply(givesUp -> withLosses(dryRun ? "removable" : "removed", request.name(), givesUp));
     }
 
     CompletableFuture<Reply> drainNode(Request request, boolean drain) {
@@ -102,12 +97,8 @@ record ControlCalls(Gateway gateway) {
         return new Tickets(gateway)
                 .use(
                         request,
-                        ticket -> gateway.deleteTask(request.name(), ticket).thenApply(givesUp -> {
-                            ObjectNode reply = Json.MAPPER.createObjectNode().put("deleted", request.name());
-                            givesUp.forEach(
-                                    loss -> reply.withArrayProperty("gives_up").add(loss));
-                            return Reply.ok(reply);
-                        }));
+                        ticket -> gateway.deleteTask(request.name(), ticket)
+                                .thenApply(givesUp -> withLosses("deleted", request.name(), givesUp)));
     }
 
     CompletableFuture<Reply> deleteWebhook(Request request) {
@@ -148,5 +139,11 @@ record ControlCalls(Gateway gateway) {
             throw Parameters.bad("the body is not valid JSON: "
                     + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
         }
+    }
+
+    private static Reply withLosses(String done, String name, List<String> givesUp) {
+        ObjectNode reply = Json.MAPPER.createObjectNode().put(done, name);
+        givesUp.forEach(loss -> reply.withArrayProperty("gives_up").add(loss));
+        return Reply.ok(reply);
     }
 }
