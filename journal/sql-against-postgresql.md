@@ -16,5 +16,5 @@ With it came comparisons of rows with nulls, `ANY` of a null array, the text of 
 **Wrong guesses.** Leaving `age` out, which depends on the date, moved every later seeded draw, and showed five more functions that differed. So sixteen draws a function are a sample, and no proof. One run with another seed and three times the draws showed three new kinds, of which `interval + timestamptz` was mended.
 Printing a float's `-0` was taken back, since a numeric quotient then printed it too. Negating an interval and adding it does not help: DuckDB goes back hours first either way.
 
-**Still open.** `OpenDifferencesTest` has the known ones, with a float's overflow, marked as expected to fail. The `avg` of intervals differs by up to some milliseconds, where it is PostgreSQL that rounds.
+**Still open.** Most of the known ones were [mended later](sql-values-as-text.md). The `avg` of intervals differs by up to some milliseconds, where it is PostgreSQL that rounds.
 Functions are not refused by default: those with other argument types are allowed without having been compared.

@@ -15,6 +15,6 @@ Testing only the oldest retained row misses equalities and sparse tasks.
 **Cost.** Such a query is refused only after it has run. Equal subqueries each read their rows. Picks go by type, so an unrelated older `max` can still refuse a query.
 
 **Still open.** A condition that is not a comparison, and passes both lately and in a short stretch long ago, can slip through the grid. Going back from a row that `rank` or `row_number` picks is taken for "all that is retained".
-Text that a subquery makes of a time is still refused, though 0.3.0 answered. `ExpiredResultsTest` marks the last two.
+Text that a subquery makes of a time is still refused, though 0.3.0 answered. The last two were [mended later](sql-ranked-rows.md).
 
 **Test.** `ExpiredResultsTest`, of which 30 cases failed before.

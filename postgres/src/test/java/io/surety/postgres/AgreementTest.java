@@ -63,11 +63,7 @@ class AgreementTest extends Fixture {
             Map.entry("integer[]", List.of("{}", "{1,2,2}", "{3,NULL}")));
 
     /** The queries that still differ. {@link OpenDifferencesTest} shows each kind. */
-    private static final Pattern OPEN = Pattern.compile(String.join(
-            "|",
-            "::integer\\[\\]\\)::text",
-            "\"(ceil|ceiling|trunc|round)\"\\(\\('-0.5'::double",
-            "\"make_(date|timestamp|timestamptz)\"\\(\\('-2'"));
+    private static final Pattern OPEN = Pattern.compile("\"(ceil|ceiling|trunc|round)\"\\(\\('-0.5'::double");
 
     private static @Nullable RealPostgres server;
     private Connection real;

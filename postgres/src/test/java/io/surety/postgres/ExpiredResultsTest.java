@@ -61,6 +61,29 @@ class ExpiredResultsTest extends Fixture {
             from generate_series(THEN, THEN + AGO, interval '1 s') g(t) left join loads on window_end = t | 60
             from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home) where window_end > t - AGO | 50
             from (values (THEN), (THEN + AGO)) v(t) join loads on window_end = t | 20
+            from loads join (select home, window_end as t, rank() over (order by window_end desc) as r from loads) n using (home) where r = 1 and window_end > t - AGO | 50
+            from loads join (select home, window_end as t, row_number() over (partition by home order by window_end desc) as r from loads) n using (home) where r = 1 and t < '2100-01-01' and window_end > t - AGO | 50
+            from loads l join (select *, row_number() over (partition by home order by load desc) as "R" from loads) n on "R" <= 2 and l.home = n.home and l.window_end = n.window_end - AGO | 20
+            from loads join (select home, window_end, dense_rank() over (order by window_end desc) from loads) n(home, t, r) using (home) where r in (1, 3) and window_end = t - AGO | 20
+            from (with n as (select home, window_end as t, row_number() over (partition by home order by window_end desc) as r from loads) select 1 from n a join n b using (home) where a.r = 1 and b.t > a.t - AGO) x | 50
+            from loads where window_end > (select min(t) from (select window_end as t, row_number() over (order by window_end desc) as r from loads) n where r < 12) - AGO | 60
+            from loads, (select window_end as t, row_number() over (order by window_end desc) as r from loads) n where r = 1 and t - window_end < AGO | 50
+            from loads, (select window_end - AGO as t, row_number() over (order by window_end desc) as r from loads) n where r = 1 and window_end > t | 50
+            from loads, (select window_end::timestamp as t, row_number() over (order by window_end desc) as r from loads) n where r = 1 and window_end::timestamp > t - AGO | 50
+            from loads, (select window_end::timestamp as t from loads order by window_end desc limit 1) n where window_end::timestamp > t - AGO | 50
+            from loads, (select window_end as t, row_number() over (order by window_end desc) as r from loads group by 1) n where r between 1 and 2 and window_end = t - AGO | 20
+            from (select home, window_end as t, row_number() over (partition by home order by window_end desc) as r from loads) n left join loads l on l.home = n.home and l.window_end = t - AGO where r = 1 | 10
+            from (select home, window_end as t, row_number() over (partition by home order by window_end desc) as r from loads) n where r = 1 and exists (select 1 from loads l where l.home = n.home and l.window_end = t - AGO) | 10
+            from loads where window_end::text = (select (max(window_end) - AGO)::text from loads) | 10
+            from loads where window_end::text > (select max((window_end - AGO)::text) from loads) | 50
+            from loads where window_end::text = (select (window_end - AGO)::text from loads order by window_end desc limit 1) | 10
+            from loads where window_end::text in (select (max(window_end) - AGO)::text from loads group by home) | 10
+            from loads, (select (max(window_end) - AGO)::text as t from loads where odd) n where window_end::text >= t | 60
+            from loads where strftime(window_end, '%Y-%m-%d %H:%M') = (select strftime(max(window_end) - AGO, '%Y-%m-%d %H:%M') from loads) | 400
+            from loads where left(window_end::text, 16) = (select left((window_end - AGO)::text, 16) from loads order by window_end desc limit 1) | 400
+            from loads where window_end = (select (max(window_end) - AGO)::text from loads)::timestamptz | 10
+            from loads a where window_end::text = (select (max(window_end) - AGO)::text from loads b where a.home = b.home) | 10
+            from loads where window_end > (select window_end from loads where load = 9.099) - AGO | 50
             """)
     void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
         results.tables.add(FakeResults.KEPT);
@@ -76,17 +99,23 @@ class ExpiredResultsTest extends Fixture {
 
     @Test
     @ExpectedToFail(value = "the picked row is taken for any that is retained", withExceptions = AssertionError.class)
-    void goingBackFromANumberedRowMustBeRetained() {
+    void goingBackFromAJoinedRowThatAValuePicksMustBeRetained() {
         refused(reaching(95, """
-                from loads join (select home, window_end as t, rank() over (order by window_end desc) as r from loads) n using (home)
-                where r = 1 and window_end > t - AGO"""), "72000");
+                from loads, (select window_end as t from loads where load = (select max(load) from loads)) n
+                where window_end > t - AGO"""), "72000");
     }
 
     @Test
-    @ExpectedToFail(value = "a subquery's text is not followed", withExceptions = SQLException.class)
     void aTimeCanBeComparedAsASubquerysText() throws SQLException {
         assertThat(ask("select count(*) from loads where window_end::text = (select max(window_end)::text from loads)"))
                 .containsExactly("10");
+    }
+
+    @Test
+    void aPickedRowMayHaveANull() throws SQLException {
+        assertThat(ask(reaching(5, """
+                + count(n.share) from loads, (select window_end as t, share from loads where home < 2 order by 1 desc limit 2) n
+                where window_end > t - AGO"""))).containsExactly("150");
     }
 
     @Test
@@ -118,6 +147,9 @@ class ExpiredResultsTest extends Fixture {
             from loads where window_end::text like '%:30+%' | 20
             from loads where window_end - date_trunc('minute', window_end) < AGO | 50
             from (select window_end - lag(window_end) over (order by window_end) as gap from loads) t where gap > AGO | 0
+            from loads l join (select *, rank() over (partition by window_end order by load) as r from loads) n on r = 1 and l.window_end = n.window_end - AGO | 850
+            from loads l join (select *, rank() over (order by window_end desc) as r from loads) n on r > 1 and l.home = n.home and l.window_end = n.window_end - AGO | 840
+            from loads where not ((window_end, home) in ((THEN, 1), (THEN, 2))) | 898
             """)
     void aQueryWithNoStartIsOfWhatIsRetained(String query, String count) throws SQLException {
         assertThat(ask(reaching(5, query))).as(query).containsExactly(count);

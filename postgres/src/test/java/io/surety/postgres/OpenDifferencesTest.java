@@ -9,18 +9,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenDifferencesTest extends Fixture {
     private static final String CASES = """
-            (1, null) in ((1, null), (2, 3)) | null
-            array[1, 2]::text | {1,2}
-            array[interval '2 months'] | {"2 mons"}
-            to_json(to_timestamp(0)) | "1970-01-01T01:00:00+01:00"
-            timestamp '2023-01-01 10:00:00.678'::timestamp(1) | 2023-01-01 10:00:00.7
-            concat_ws(',', false) | f
             ceil(-0.5::float8) | -0
-            -2 >> -2 | -1
-            regexp_replace('a', 'a', '\\b') | \\b
-            1::real / 3 | 0.3333333333333333
-            make_timestamptz(-2, 1, 11, 3, 0, 0) | 0002-01-11 03:00:00+00:53:28 BC
-            * from generate_series(date '2023-01-01', date '2023-01-01', interval '1 day') | 2023-01-01 00:00:00+01
+            0.1::real = 0.1 | f
+            sum(0.1::real) | 0.1
+            1e-1 + 2e-1 = 3e-1 | t
+            concat('a'::char(3), 'b') | a  b
+            '{"a": 1.50}'::json ->> 'a' | 1.50
+            regexp_replace('abc', 'a|ab', 'x') | xc
+            substring('hello' from '2') | null
+            array[1] || null::int[] | {1}
+            (array[array[1, 2], array[3, 4]])[1] | null
             """;
 
     @Test
@@ -34,7 +32,7 @@ class OpenDifferencesTest extends Fixture {
 
     @Test
     @ExpectedToFail(value = "DuckDB gives Infinity", withExceptions = AssertionError.class)
-    void aFloatsOverflowIsAnError() {
-        refused("select 1e308::float8 * 10", "22000");
+    void anOverflowOfASumOfFloatsIsAnError() {
+        refused("select sum(1e308::float8) from loads", "22000");
     }
 }

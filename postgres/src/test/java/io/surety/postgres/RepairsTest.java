@@ -6,8 +6,25 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairsTest extends Fixture {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "share * 1e308 * 10",
+                "1e308::float8 + 1e308",
+                "-1e308::float8 - 1e308",
+                "1e308 / share",
+                "share * 1e-308 * 1e-308",
+                "exp(share * 2000)",
+                "power(share, -2000)",
+                "(-share) ^ 0.5"
+            })
+    void aFloatOutOfRangeIsAnError(String term) {
+        refused("select count(" + term + ") from loads", "22000");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             coalesce(fine, coarse) from sums | 2.049

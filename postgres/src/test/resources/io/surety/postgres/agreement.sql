@@ -82,3 +82,146 @@ select date_bin('1 day', timestamp '2023-07-14 23:13:00', timestamptz '2001-01-0
 select date_bin('7 hours', window_end::date, '2023-10-01 03:00:00') as b from loads group by date_bin('7 hours', window_end::date, '2023-10-01 03:00:00')
 select concat(odd::text, odd, odd::int, home::int::boolean), length(concat(home::float8, share::numeric(3,1))), length(home::float8 || ''), length((share * 2)::numeric(3,1) || '') from loads where load = 1.010
 select length(share * 2 || '') as l, length(concat(share * 2, odd)), length((share * 2)::text || '') from loads group by l, 2, 3 order by 1, 2
+-- Values as text, and terms that mean something else to DuckDB.
+select (1, null) in ((1, null), (2, 3))
+select (1, null) not in ((1, 2), (2, 3))
+select count(*) from loads where (home, share) not in ((0, 0.5), (2, 0.5))
+select array[1, 2]::text
+select array['a b', null, '', 'null', 'x"\']::text
+select array[true]::text, array[1.0::float8]::text
+select array[array[1,2],array[3,4]]::text
+select 'x' || array[1,2]::text
+select array_agg(distinct window_end order by window_end)::text from loads where load<0.012
+select array[interval '2 months']
+select array_to_string(array[true], ',')
+select array_to_string(array[interval '2 months'], ',')
+select to_json(to_timestamp(0))
+select to_json(timestamp '2020-01-01')
+select to_json(interval '2 months')
+select row_to_json(row(1,2))
+select timestamp '2023-01-01 10:00:00.678'::timestamp(1)
+select timestamp '2023-01-01 10:00:00.67891'::timestamp(4)
+select concat_ws(',', false, 1::float8, interval '2 months')
+select -2 >> -2
+select 1::real / 3
+select 1::real * 0.1, 0.1::real + 1
+select 1234567::real, 1e15::float8, 1e-5::float8, 1.5e20::float8
+select 1e15::float8::text, 1e-5::float8::text, 'inf'::float8::text, 'nan'::float8::text, 1234567::real::text
+select make_timestamptz(-2, 1, 11, 3, 0, 0)
+select make_date(-2,1,1)
+select date '0001-01-01' - 400
+select 'infinity'::timestamptz
+select '-infinity'::timestamptz
+select 'infinity'::date, 'infinity'::timestamp
+select coalesce(max(window_end), '-infinity') from loads where home=77
+select to_timestamp(1800000000000)
+select * from generate_series(date '2023-01-01', date '2023-01-01', interval '1 day')
+select generate_series(date '2023-01-01', date '2023-01-02', interval '1 day')
+select count(*) from generate_series(date '2023-10-29', date '2023-10-30', interval '1 hour')
+select 'abc'::char
+select 'abc'::bytea
+select timetz '10:00:00+02'
+select pg_typeof(1), pg_typeof(1.5), pg_typeof('a'::text), pg_typeof(1::float8)
+select regexp_replace('a', 'a', '\b')
+select regexp_replace('abc', 'b', '[\&]')
+select regexp_replace(E'a\nb', 'a.b', 'x')
+select date '2023-11-14' at time zone 'Asia/Tokyo'
+select string_agg(name, null) from loads where load<0.012
+select nullif(1, 1.5) / 2
+select quote_ident('user'), quote_ident('offset'), quote_ident('name')
+select row(1,2) is distinct from row(1,null), row(1,null) between row(0,0) and row(1,5)
+select row(1,'a b')::text
+select concat(row(1,2))
+select interval '1 day 2 hours'::interval day -- or an error
+select 0x10 -- or an error
+select b'101' -- or an error
+select 5::bit(4) -- or an error
+select '01/02/03'::date -- or an error
+select 'a b' ~ '\bb' -- or an error
+select json_object('{a}', '{1}') -- or an error
+select count(b) from loads a left join loads b on false -- or an error
+select count(*) from loads a left join loads b on false where b is null -- or an error
+-- Repaired terms in each place of a query.
+select share * 2, share + load, 1 - share, share / 3, exp(share), share ^ 2, power(home, 2), (share * 2)::text, share || 'x' from loads where load < 2 order by load
+select share * 2, count(*) from loads group by share * 2 order by share * 2
+select share * 2 + 1 as x, count(*) from loads l group by x having count(*) > 0 order by l.share * 2 + 1
+select share * 2 * 3, sum(share * 2) from loads group by share * 2 having share * 2 > 0 order by 1
+select distinct share * home from loads order by share * home
+select distinct on (share * home) share * home, load from loads order by share * home, load
+select case share * 2 when 0 then 'a' when 1 then 'b' end, count(*) from loads group by case share * 2 when 0 then 'a' when 1 then 'b' end order by 1
+select case round(share) when 7 then 'a' when 0 then 'b' end from loads where load = 1.01
+select floor(extract(epoch from window_end)/60)*60 AS "time", avg(load) from loads where window_end between '2027-01-15T08:01:00Z' and '2027-01-15T09:01:00Z' group by 1 order by 1
+select floor(extract(epoch from window_end)/60)*60, avg(load) from loads group by floor(extract(epoch from window_end)/60) order by floor(extract(epoch from window_end)/60)*60
+select to_timestamp(floor(extract(epoch from window_end)/60)*60) t, avg(load)*2 from loads group by t order by t
+select floor(load / 2) * 2, count(*) from loads group by floor(load / 2) * 2 order by floor(load / 2) * 2
+select load / 2, grouping(load / 2) from loads where load<0.02 group by rollup(load / 2) order by 1
+select load / 2, odd from loads where load<0.02 group by grouping sets ((load / 2), (load / 2, odd)) order by 1,2
+select load / 2, load / 2 from loads where load<0.02 group by 1, 2 order by 1
+select load / 2 from loads where load<0.02 group by (load / 2)::float8, 1 order by 1
+select (share * 2)::float8 from loads group by share * 2 order by 1
+select (share * 2)::float8 from loads group by 1 order by 1
+select share * 2 as share from loads group by share order by 1
+select sum(load) over w, count(*) over w from loads where load<1.02 window w as (partition by share * 2 order by load / 2 range between 0.001 preceding and current row) order by load limit 1
+select sum(share) over (order by share * home range between 1 preceding and current row) from loads where load%1=0.01 order by home
+select string_agg(distinct (share * home)::text, ',' order by (share * home)::text) from loads
+select array_agg(distinct share * home order by share * home) from loads
+select (select avg(load) from loads) / (select max(share) from loads) * (select 2)
+select home, (select max(l.share * 2)) from loads l group by home order by 1
+select (select share * 2) from loads group by share order by 1
+select count(*) from loads a join loads b on a.share * a.home = b.home / 2.0 and a.window_end = b.window_end
+select count(*) from loads where load / 2 between 1 and 2
+select count(*) from loads where load / 2 in (0.005, 1.005)
+select nullif(share * 2, 0), count(*) from loads group by nullif(share * 2, 0) order by 1
+select sum(load) / nullif(sum(share), 0), count(*) / nullif(max(home) * 7, 0.0) from loads
+select sum(case when home <> 0 then load / home end) from loads
+select count(*) from loads where home <> 0 and load / home > 1
+select count(*) from (select load / home as x from loads where home > 0) t where x > 1
+select count(*) from loads where home = 0 or load / home > 1
+select count(*) from loads where name not like '%0' and load / home > 1
+select count(*) from loads where name in (select name from loads where home>0) and load / nullif(home,0) > 1
+with recursive t(x) as (select 1::float8 union all select x * 2 from t where x < 9) select * from t
+select * from (values (1 / 2.0), (2 ^ 3)) v
+select unnest(array[1.5::float8, 2]) * 2
+select i from generate_series(1, (2 ^ 2)::int, 2) i
+select * from generate_series(null::int, 3, 1)
+select * from generate_series(null, null, interval '1 day')
+select count(*) from generate_series((select min(window_end) from loads), (select max(window_end) from loads), interval '1 min')
+select generate_series(min(window_end)::date, max(window_end)::date + 1, interval '1 day') from loads
+select * from generate_series(date '2023-01-01', date '2023-01-01' + interval '1 day', interval '1 day')
+select * from generate_series(date '2023-01-01', timestamptz '2023-01-02', interval '1 day')
+select d::date, count(load) from generate_series(date '2027-01-16', date '2027-01-17', interval '1 day') d left join loads on window_end::date = d group by 1 order by 1
+select d, count(load) from generate_series(date '2027-01-16', date '2027-01-17', interval '1 day') d left join loads on window_end >= d and window_end < d + interval '1 day' group by 1 order by 1
+select home, g from loads, generate_series(1, home, 4) g where load = 9.01 order by 2
+select 1 limit 4 / 2.0
+select count(*) from loads where window_end > to_timestamp(1800000090000 / 1000.0)
+select interval '1 s' * (share * 2), max(window_end) + interval '1 s' * (load/2) from loads where load=1.01 group by share, load
+select round(avg(load) * 100 / 3), (avg(home) * 1)::int, round((avg(load) / 7)::numeric, 2) from loads
+select string_agg(name, ',') over (order by load), string_agg(name, ', ' ) over () from loads where load<0.012
+select to_json(share), to_json(name), to_json(array[share]), array[share]::text, to_json(odd), to_json(load), to_json(seen::date) from loads where load in (0.01,1.01) order by load
+select row_to_json(t) from (select home as a, share as "it", array[seen] as "b""'%s", row(1,null) r, '{"x": 1}'::json j, array['1'::json] k from loads where load=0.01) t
+select array_to_json(array_agg(t order by home)), to_json(array_agg(row_to_json(t) order by home)) from (select home, seen from loads where load in (0.01,1.01)) t
+select to_json('NaN'::float8), to_json(array[]::int[]), array[]::int[]::text, null::int[]::text, to_json('a'::text), to_json(array['a',null])
+select to_json(home), count(*) from loads group by home order by home limit 1
+select to_json(home)::text, count(*) from loads group by to_json(home)::text order by 1 limit 1
+select (row_to_json(t))->>'home' from (select home from loads where load=1.01) t
+select array_to_string(array_agg(share * 2 order by load), ',') from loads where load in (0.01,1.01,2.01)
+select array_to_string(array(select odd from loads where load in (0.01,1.01) order by load), ',')
+select regexp_replace(name, '\d', ''), regexp_replace(name, '(\w+)''', '\1\\x', 'gi'), regexp_replace(name, 's', name), regexp_replace(name, 's', null) from loads where load=1.01
+select regexp_replace(max(name), 's', (select 'x')) from loads
+select count(*) from loads where (home, name) in ((1, 'it''s 1'), (2, 'x'))
+select name::char(4), window_end::char(10), cast(name as character(2)), name::character varying, name::character varying(20), 'r'::"char" from loads where load=1.01
+select name, count(*) from (select name::char(4) from loads) t group by 1
+select name::char(4), count(*) from loads group by name::char(4) order by name::char(4)
+select seen::timestamp(1), seen::timestamp(2) without time zone from loads where load=1.01
+select count(a) from loads a
+select load::real * 1000, load::real * load::real, (load::real / 3 / 4) from loads where load=1.011
+select array_agg(home) filter (where false) || array[1::bigint], array[1] || array[2] from loads
+select array_agg(timestamp '2023-03-26 02:30:00'), array[date '2020-01-01'], ''::bytea
+select interval '-1 day'::text, interval '2 months' || '', concat(interval '2 months')
+select count(*) from loads where home > 4 and power(home - 4, 0.5) > 1
+select count(*) from loads where home < 4 and exp(home * 100) > 1
+select count(*) from loads where home > 4 and sqrt(home - 4) * 2 > 1
+select (1,2) in ((1,null),(1,2)), (1,2) in ((1,null),(2,2)), (1,2) not in ((2,null),(2,2)), ((select null::int),2) in ((1,2),(3,4)), (null,null) in ((1,2))
+select count(*) from loads group by home having (home, max(share)) not in ((0,1),(2,0.5))
+select count(*) from loads where (home, share) in (('1','0.5'),('0','0.5'))
+select count(*) from loads where (window_end, home) in (('2027-01-15 08:01:00Z', '1'))

@@ -1,11 +1,13 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.wire.Cells;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import java.sql.Array;
+import java.sql.Blob;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -55,6 +57,7 @@ public final class Database implements AutoCloseable {
     public Database() throws SQLException {
         new ResultsFunction(catalog, () -> Objects.requireNonNull(reading)).register(sandbox.connection());
         picks.register(sandbox.connection());
+        Floats.register(sandbox.connection());
         catalog.create(settings);
     }
 
@@ -123,18 +126,13 @@ public final class Database implements AutoCloseable {
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(written, false));
-            plans.addAll(sandbox.plans(sql, true).values());
-            // A common table that is used twice runs once, which hides the range that each use asks for.
-            SqlText repaired = SqlText.of(sql);
-            String inlined = COMMON_QUERY.matcher(repaired.code()).replaceAll("as not materialized ");
-            if (!inlined.equals(repaired.code())) {
-                plans.addAll(sandbox.plans(repaired.spell(inlined), true).values());
-            }
+            plans.addAll(plansOf(SqlText.of(sql)));
             Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
             wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
             inDoubt = doubt(wanted, reads).isPresent();
             if (sandbox.prepared(
-                            inDoubt ? picks.notedIn(sql, sandbox) : sql, statement -> copy(statement, fields, answer))
+                            inDoubt ? picks.notedIn(sql, Ranks.lastKeptIn(plans), sandbox) : sql,
+                            statement -> copy(statement, fields, answer))
                     > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
                         "an answer may have " + MAX_ROWS + " rows: ask for fewer slides or keys");
@@ -148,6 +146,20 @@ public final class Database implements AutoCloseable {
                         throw refusal;
                     });
         }
+    }
+
+    /** Plans that read the same rows as the query, and show what it asks of them. */
+    private List<JsonNode> plansOf(SqlText query) throws SQLException {
+        // DuckDB makes an aggregate of a filter on row_number, where Ranks cannot find it.
+        String ranked = query.code().replaceAll("\\brow_number ?\\( ?\\)", "rank()");
+        List<JsonNode> plans =
+                new ArrayList<>(sandbox.plans(query.spell(ranked), true).values());
+        // A common table that is used twice runs once, which hides the range that each use asks for.
+        String inlined = COMMON_QUERY.matcher(ranked).replaceAll("as not materialized ");
+        if (!inlined.equals(ranked)) {
+            plans.addAll(sandbox.plans(query.spell(inlined), true).values());
+        }
+        return plans;
     }
 
     private TaskTable table(String task) {
@@ -207,9 +219,16 @@ public final class Database implements AutoCloseable {
         if (value instanceof Array array) {
             @Nullable Object[] items = (Object[]) array.getArray();
             for (int index = 0; index < items.length; index++) {
-                items[index] = plain(items[index]);
+                items[index] = items[index] instanceof String text
+                                && array.getBaseTypeName().equals("INTERVAL")
+                        ? Cells.intervalText(text)
+                        : plain(items[index]);
             }
             return items;
+        } else if (value instanceof Timestamp time) {
+            return time.toLocalDateTime();
+        } else if (value instanceof Blob bytes) {
+            return bytes.length() == 0 ? new byte[0] : bytes.getBytes(1, (int) bytes.length());
         } else if (value instanceof Struct) {
             throw SqlState.NOT_SUPPORTED.because("a row cannot be sent as one value: select its fields");
         }

@@ -38,6 +38,12 @@ final class Dialect {
             // DuckDB's would have three decimal places, and single precision.
             Rule.ofType("numeric|decimal|dec", "decimal(38,12)"),
             Rule.ofType("float", "double"),
+            // For Lengths.
+            new Rule("(:: ?)char(?:acter)?\\b(?! varying| ?[(\\[])", "$1char(1)"),
+            new Rule("(:: ?| as )(?:char|character|bpchar)(?= ?\\( ?\\d++ ?\\)(?! ?\\[))", "$1pg_char"),
+            new Rule(
+                    "(:: ?| as )timestamp ?(\\( ?[1245] ?\\))(?: without time zone)?+(?! with | ?\\[)",
+                    "$1pg_timestamp$2"),
             // DuckDB's would cut the answer to the column's decimal places.
             new Rule(
                     "(\\bpercentile_cont ?\\(" + ARGUMENTS + "\\) ?within group ?\\( ?order by)(" + PIECE
@@ -60,6 +66,10 @@ final class Dialect {
     private static final Pattern PART_OF_TIME =
             Pattern.compile("\\bextract ?\\( ?[\\w']+ from\\b|\\bdate_part ?\\( ?'\\d+' ?,");
 
+    /** DuckDB reads 0x10 as a 0 with a name and b'1' as text, and ignores a number of bits and an interval's fields. */
+    private static final Pattern MISREAD = Pattern.compile(
+            "\\b0(?:x[\\da-f_]++|[ob][\\d_]++)|\\b[bx]'\\d+'|(?:::| as) ?(?:bit ?\\( ?\\d++ ?\\)|interval (?:year|month|day|hour|minute)\\b(?! to second))");
+
     private Dialect() {}
 
     static String translate(SqlText given) {
@@ -69,6 +79,9 @@ final class Dialect {
         if (code.contains("similar to")) {
             throw SqlState.NOT_SUPPORTED.because("SIMILAR TO is not supported: use LIKE or ~");
         }
+        MISREAD.matcher(code).results().findFirst().ifPresent(found -> {
+            throw SqlState.NOT_SUPPORTED.because(statement.spell(found.group()).strip() + " is not supported");
+        });
         for (Rule rule : RULES) {
             code = rule.pattern.matcher(code).replaceAll(rule.replacement);
         }

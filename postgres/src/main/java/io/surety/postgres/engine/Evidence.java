@@ -3,6 +3,7 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -13,6 +14,11 @@ interface Evidence {
 
     default List<Box> picked(Picks.Kind kind, String type) {
         return UNCLEAR;
+    }
+
+    /** The least text that was picked. */
+    default Optional<String> pickedText(Picks.Kind kind) {
+        return Optional.empty();
     }
 
     /** The times that a term takes, if it rises with its columns. */

@@ -5,6 +5,8 @@ import static io.surety.postgres.engine.Plans.text;
 import io.surety.query.Json;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,12 +54,7 @@ final class Formula {
         if (Plans.checksOneRow(term)) {
             return of(term.path("else_expr"), input);
         } else if (kind.equals("REF")) {
-            JsonNode origin = new PlanFilters(input).originOf(term);
-            return origin == null
-                            || origin.isMissingNode()
-                            || Plans.typeOf(term).equals(Plans.TIMESTAMPTZ)
-                    ? ofColumn(term, input)
-                    : of(origin, input.child(0));
+            return ofReference(term, input);
         }
         ObjectNode made = node(kind, kind.equals("FUNCTION") ? kind : text(term, "type"));
         PARTS.stream().filter(term::has).forEach(part -> made.set(part, of(term.path(part), input)));
@@ -67,6 +64,34 @@ final class Formula {
             case "FUNCTION" -> made.put("function_name", text(term, "name"));
             default -> made;
         };
+    }
+
+    private JsonNode ofReference(JsonNode column, Operator input) {
+        PlanFilters filters = new PlanFilters(input);
+        JsonNode origin = filters.originOf(column);
+        String type = Plans.typeOf(column);
+        Optional<Picks.Kind> picking =
+                input.picking().filter(_ -> type.matches("VARCHAR|" + Picks.TYPES) && filters.followsTime(column));
+        if (origin != null && !origin.isMissingNode() && !type.equals(Plans.TIMESTAMPTZ) && picking.isEmpty()) {
+            return of(origin, input.child(0));
+        } else if (!type.equals("VARCHAR")) {
+            return ofColumn(column, input);
+        }
+        int index = column.path("index").asInt(0);
+        JsonNode call = input.node().path("expressions").path(index - input.count("groups"));
+        String aggregate = input.type().equals("AGGREGATE_AND_GROUP_BY") ? text(call, "name") : "";
+        if (input.isJoin()) {
+            return of(
+                    ((ObjectNode) column.deepCopy()).put("index", input.columnAtItsSide(index)),
+                    input.child(input.sideOf(index)));
+        } else if (aggregate.equals("first")) {
+            // It gives a subquery's one row.
+            return of(call.at("/children/0"), input.child(0));
+        }
+        Optional<String> picked = (aggregate.matches(Picks.CALLS) ? Optional.of(Picks.Kind.CALL) : picking)
+                .flatMap(input.evidence()::pickedText);
+        whole &= picked.isPresent();
+        return constant(picked.orElse(""), type);
     }
 
     private JsonNode ofColumn(JsonNode column, Operator input) {
@@ -84,15 +109,17 @@ final class Formula {
             variable.putArray("column_names").add(VARIABLE);
             return variable;
         }
-        ObjectNode seconds = node("CONSTANT", "VALUE_CONSTANT");
-        seconds.putObject("value")
-                .put("is_null", false)
-                .put("value", earliest)
-                .putObject("type")
-                .put("id", "BIGINT");
+        JsonNode seconds = constant(earliest, "BIGINT");
         ObjectNode time = node("FUNCTION", "FUNCTION").put("function_name", "to_timestamp");
         time.putArray("children").add(seconds);
         return cast(type.matches("DOUBLE|BIGINT") ? seconds : time, Plans.fullTypeOf(column));
+    }
+
+    private static JsonNode constant(Object value, String type) {
+        return node("CONSTANT", "VALUE_CONSTANT")
+                .set(
+                        "value",
+                        Json.MAPPER.valueToTree(Map.of("is_null", false, "value", value, "type", Map.of("id", type))));
     }
 
     static JsonNode comparison(String type, JsonNode left, JsonNode right) {

@@ -6,38 +6,39 @@ import static io.surety.postgres.engine.Plans.text;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Rewrites or refuses the terms that mean something else to DuckDB whatever their types, and that only a parser can find. */
 final class Meanings {
-    private static final Map<String, String> SIGNS = Map.of(
-            "COMPARE_EQUAL", "=",
-            "COMPARE_NOTEQUAL", "<>",
-            "COMPARE_LESSTHAN", "<",
-            "COMPARE_LESSTHANOREQUALTO", "<=",
-            "COMPARE_GREATERTHAN", ">",
-            "COMPARE_GREATERTHANOREQUALTO", ">=");
-
     private Meanings() {}
 
     static void keepIn(Syntax syntax) throws SQLException {
         List<JsonNode> tables = syntax.tableFunctions();
         for (JsonNode term : syntax.terms()) {
+            respellArguments(term, syntax);
             String respelled = tables.contains(term) ? null : respell(term);
             if (respelled != null) {
                 syntax.replace(term, respelled);
             } else if (is(term, "subquery_type", "ANY")) {
                 keepNullArray(term, syntax);
-            } else if (is(term.path("left"), "function_name", "row")
-                    && is(term.path("right"), "function_name", "row")) {
-                compareByField(term, syntax);
+            } else {
+                RowComparisons.respell(term, syntax);
             }
+        }
+    }
+
+    private static void respellArguments(JsonNode call, Syntax syntax) throws SQLException {
+        JsonNode arguments = call.path("children");
+        switch (text(call, "function_name") + "/" + arguments.size()) {
+            case "generate_series/3" ->
+                syntax.replace(arguments.path(0), "pg_series_start(it, a)", List.of(arguments.path(1)));
+            case "make_date/3", "make_timestamp/6" -> syntax.replace(arguments.path(0), "pg_year(it::bigint)");
+            case "string_agg/2" -> syntax.replace(arguments.path(1), "coalesce(it, '')");
+            default -> {}
         }
     }
 
@@ -50,28 +51,6 @@ final class Meanings {
                 && !is(Plans.uncast(array), "type", "ARRAY_CONSTRUCTOR")) {
             syntax.replace(any, "case when a is not null then it end", List.of(array));
         }
-    }
-
-    /** To DuckDB, a null in a row is a value like any other. */
-    private static void compareByField(JsonNode comparison, Syntax syntax) throws SQLException {
-        String sign = SIGNS.get(text(comparison, "type"));
-        int width = comparison.at("/left/children").size();
-        List<JsonNode> fields = Stream.of("left", "right")
-                .flatMap(side -> comparison.path(side).path("children").valueStream())
-                .toList();
-        if (sign == null || width == 0 || fields.size() != 2 * width || fields.size() > Syntax.MAX_ARGUMENTS) {
-            return;
-        }
-        String pair = switch (sign) {
-            case "=" -> "%c = %c and (%s)";
-            case "<>" -> "%c <> %c or (%s)";
-            default -> "%1$c " + sign.charAt(0) + " %2$c or %1$c = %2$c and (%3$s)";
-        };
-        String template = "%c %s %c".formatted('a' + width - 1, sign, 'a' + 2 * width - 1);
-        for (int field = width - 2; field >= 0; field--) {
-            template = pair.formatted('a' + field, 'a' + width + field, template);
-        }
-        syntax.replace(comparison, template, fields);
     }
 
     private static @Nullable String respell(JsonNode term) {
@@ -116,6 +95,16 @@ final class Meanings {
             case "format" -> {
                 if (!Plans.valueOf(first).stringValue("").matches("(?s)(?!.*%[-\\d$*]*[sIL%]).*\\{.*")) {
                     throw SqlState.NOT_SUPPORTED.because("format() is not supported: use concat() or printf()");
+                }
+                yield null;
+            }
+            case "json_object" -> {
+                JsonNode keys = Plans.uncast(first);
+                if (is(keys, "type", "ARRAY_CONSTRUCTOR")
+                        || is(keys, "function_name", "array_agg")
+                        || Plans.valueOf(keys).stringValue("").startsWith("{")) {
+                    throw SqlState.NOT_SUPPORTED.because(
+                            "json_object() takes a key and a value in turn, and no arrays of them");
                 }
                 yield null;
             }

@@ -1,6 +1,7 @@
 package io.surety.postgres.engine;
 
 import static io.surety.postgres.engine.Plans.is;
+import static io.surety.postgres.engine.Plans.text;
 
 import io.surety.postgres.wire.SqlState;
 import java.math.BigDecimal;
@@ -12,13 +13,23 @@ import tools.jackson.databind.JsonNode;
 final class Mismatches {
     private static final Pattern ZONE = Pattern.compile(":[\\d.]++ *+([a-zA-Z]\\S*+)$");
 
+    /** To PostgreSQL these are a backspace and a backslash. */
+    private static final Pattern WORD_EDGE = Pattern.compile("(?:[^\\\\]|\\\\[^bB])*+\\\\[bB]");
+
     private Mismatches() {}
 
     /** Takes a plan whose constants are not folded yet. */
     static void refuseIn(JsonNode plan) {
+        boolean hasOuterJoin =
+                Plans.within(plan).anyMatch(step -> text(step, "join_type").matches("LEFT|RIGHT|FULL|OUTER"));
         Plans.within(plan).forEach(term -> {
             if (is(term, "expression_class", "BOUND_CAST")) {
                 refuseRounding(textOf(term.path("child")), term.path("return_type"));
+                if (Plans.typeOf(term).matches("DATE|TIMESTAMP.*")
+                        && textOf(term.path("child")).matches("(?s)\\s*\\d{1,2}[-/ ]\\d.*")) {
+                    // DuckDB would take the month for a year.
+                    throw SqlState.BAD_DATA.because("write a date like 2027-01-15, not " + textOf(term.path("child")));
+                }
                 Matcher zone = ZONE.matcher(textOf(term.path("child")).strip());
                 if (Plans.typeOf(term).equals("TIMESTAMP WITH TIME ZONE") && zone.find()) {
                     refuseAbbreviation(zone.group(1));
@@ -29,6 +40,18 @@ final class Mismatches {
                 throw SqlState.NOT_SUPPORTED.because("date_trunc goes up to decades");
             } else if (is(term, "name", "timezone") && term.path("children").size() == 2) {
                 refuseAbbreviation(textOf(Plans.uncast(term.at("/children/0"))));
+            } else if (text(term, "name").matches("regexp_(matches|replace|split_to_array)")
+                    && WORD_EDGE
+                            .matcher(textOf(Plans.uncast(term.at("/children/1"))))
+                            .lookingAt()) {
+                throw SqlState.NOT_SUPPORTED.because(
+                        "\\b and \\B are supported only in regexp_extract(), as a word's edge");
+            } else if ((is(term, "name", "count") || text(term, "type").matches("OPERATOR_IS(_NOT)?_NULL"))
+                    && is(term.at("/children/0"), "name", "struct_pack")
+                    && (hasOuterJoin || is(term, "type", "OPERATOR_IS_NOT_NULL"))) {
+                // To DuckDB a table's row is never null.
+                throw SqlState.NOT_SUPPORTED.because(
+                        "a whole row cannot be counted or tested for null: use one of its columns");
             } else if (is(term, "name", "//") && is(term.path("return_type"), "id", "HUGEINT")) {
                 // DuckDB always drops the fraction. PostgreSQL keeps it if bigints were summed.
                 throw SqlState.NOT_SUPPORTED.because("to divide with a sum of whole numbers, write sum(...)::numeric"

@@ -39,6 +39,14 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
         return node.has("join_type") || type().equals("CROSS_PRODUCT");
     }
 
+    /** How it picks some first rows of its input, if it does. */
+    Optional<Picks.Kind> picking() {
+        if (type().matches("TOP_N|LIMIT") || Plans.is(node, "distinct_type", "DISTINCT_ON")) {
+            return Optional.of(Picks.Kind.LIMIT);
+        }
+        return Optional.of(Picks.Kind.RANK).filter(_ -> Ranks.arePickedBy(this));
+    }
+
     /** Whether a join gives that side's rows even if they match nothing. */
     boolean keepsUnmatched(int side) {
         return Plans.text(node, "join_type").matches(side == 0 ? "LEFT|ANTI|SINGLE" : "RIGHT|RIGHT_ANTI");

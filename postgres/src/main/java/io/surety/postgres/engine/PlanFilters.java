@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -206,12 +207,7 @@ record PlanFilters(Operator input) {
                         ? unknown(condition)
                         : ALL;
             case "COMPARE_NOT_IN" -> ALL;
-            case "CASE_EXPR" ->
-                condition.findValues("when_expr").stream().anyMatch(this::followsTime)
-                        ? unknown(condition)
-                        : asking(Plans.outcomesOf(condition)
-                                .flatMap(outcome -> passing(outcome).stream())
-                                .toList());
+            case "CASE_EXPR" -> ofOutcomes(condition, this::passing).orElseGet(() -> unknown(condition));
             default -> {
                 JsonNode origin = originOf(condition);
                 yield origin == null ? unknown(condition) : asking(below().passing(origin));
@@ -232,8 +228,19 @@ record PlanFilters(Operator input) {
             case "COMPARE_GREATERTHAN" -> ordered(left, right, true);
             case "COMPARE_GREATERTHANOREQUALTO" -> ordered(left, right, false);
             case "COMPARE_EQUAL", "COMPARE_IN", "COMPARE_BETWEEN" -> ALL;
+            case "CASE_EXPR" -> ofOutcomes(condition, this::failing).orElseGet(() -> unknown(opposite(condition)));
             default -> unknown(opposite(condition));
         };
+    }
+
+    /** Empty if the time decides between a CASE's outcomes. */
+    private Optional<List<Box>> ofOutcomes(JsonNode choice, Function<JsonNode, List<Box>> ranges) {
+        return choice.findValues("when_expr").stream().anyMatch(this::followsTime)
+                ? Optional.empty()
+                : Optional.of(asking(Plans.outcomesOf(choice)
+                        .map(ranges)
+                        .flatMap(List::stream)
+                        .toList()));
     }
 
     private List<Box> unknown(JsonNode condition) {

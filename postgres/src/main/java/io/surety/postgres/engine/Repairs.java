@@ -13,27 +13,29 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Rewrites the terms that DuckDB would answer otherwise than PostgreSQL for some types only. The plan tells the types. */
 final class Repairs {
+    /** A macro's terms keep the places that they have in its definition, so the query's must all be further on. */
+    private static final String MARGIN = " ".repeat(1 << 15);
+
     private final JsonNode plan;
     private final Syntax syntax;
     private final IdentityHashMap<JsonNode, String> repairs = new IdentityHashMap<>();
 
     private Repairs(String sql, Sandbox sandbox) throws SQLException {
-        plan = sandbox.plans(sql, false);
-        syntax = new Syntax(sql, sandbox);
+        plan = sandbox.plans(MARGIN + sql, false);
+        syntax = new Syntax(MARGIN + sql, sandbox);
     }
 
     /** Types are put right first, since they decide the other repairs. */
     static String of(String sql, Sandbox sandbox) throws SQLException {
         Repairs written = new Repairs(sql, sandbox);
-        written.apply((term, _) -> repairOfType(term));
-        String typed = written.syntax.spell();
+        written.apply((term, _) -> written.repairOfType(term));
+        String typed = written.syntax.spell().stripLeading();
         return (typed.equals(sql) ? written : new Repairs(typed, sandbox)).ofValues(sandbox);
     }
 
@@ -49,13 +51,15 @@ final class Repairs {
         steps.forEach(step -> step.terms().forEach(term -> {
             String repair = choice.apply(term, step);
             if (repair != null) {
-                List<JsonNode> twins = syntax.termsBehind(term, mayBinDates(term) ? "date_bin" : text(term, "name"));
-                // A twin that is in the plan itself goes by its own types.
+                List<JsonNode> twins = syntax.termsBehind(term, functionOf(term));
+                // A twin that is in the plan itself goes by its own types. The parser copies some terms with their
+                // place.
                 Stream.concat(
                                 twins.stream().limit(1),
                                 twins.stream()
-                                        .filter(twin -> !planned.contains(
-                                                text(twin, "function_name") + twin.path(Syntax.PLACE))))
+                                        .filter(twin -> twin.path(Syntax.PLACE).equals(term.path(Syntax.PLACE))
+                                                || !planned.contains(
+                                                        text(twin, "function_name") + twin.path(Syntax.PLACE))))
                         .forEach(written -> repairs.put(written, repair));
             }
         }));
@@ -82,12 +86,13 @@ final class Repairs {
             return switch (text(term, "expression_class")) {
                 case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds);
                 case "BOUND_CAST" -> repairOfCast(term, kinds);
+                case "BOUND_CASE" -> Spelling.repairOfJoinedArray(term);
                 default -> null;
             };
         });
         Nesting.boundIn(syntax);
         Meanings.keepIn(syntax);
-        String repaired = syntax.spell();
+        String repaired = syntax.spell().stripLeading();
         if (places > 0 && new Repairs(repaired, sandbox).placesLost() > 0) {
             throw SqlState.NOT_SUPPORTED.because(
                     "decimals of different scales would be rounded where they meet: cast them to one numeric(38, s)");
@@ -104,7 +109,7 @@ final class Repairs {
         if (cast.path(Syntax.PLACE).equals(given.path(Syntax.PLACE))) {
             return null;
         } else if (Plans.typeOf(cast).equals("VARCHAR")) {
-            return spellerOf(given, false).isEmpty() ? null : spellerOf(given, false) + "(a)";
+            return Spelling.repairOfCast(cast);
         }
         return typeOf(cast).matches("INT\\d")
                         && typeOf(given).equals("FLOAT8")
@@ -114,31 +119,6 @@ final class Repairs {
                 : null;
     }
 
-    /** The macro that makes PostgreSQL's text of a term. Empty if DuckDB's is the same. */
-    private static String spellerOf(JsonNode term, boolean inConcat) {
-        return switch (typeOf(term)) {
-            case "FLOAT4", "FLOAT8" -> "pg_float_text";
-            case "INTERVAL" -> "pg_interval_text";
-            case "BOOL" -> inConcat ? "pg_boolean_text" : "";
-            default -> "";
-        };
-    }
-
-    private @Nullable String repairOfJoined(JsonNode call) {
-        boolean concat = is(call, "name", "concat");
-        List<String> spellers = call.path("children")
-                .valueStream()
-                .map(part -> spellerOf(part.has("child") && !syntax.hasCast(part) ? part.path("child") : part, concat))
-                .toList();
-        if (spellers.size() > Syntax.MAX_ARGUMENTS || spellers.stream().allMatch(String::isEmpty)) {
-            return null;
-        }
-        String parts = IntStream.range(0, spellers.size())
-                .mapToObj(at -> spellers.get(at) + "(" + (char) ('a' + at) + ")")
-                .collect(Collectors.joining(concat ? ", " : " || "));
-        return concat ? "concat(" + parts + ")" : parts;
-    }
-
     private static String signatureOf(JsonNode call) {
         return call.path("children")
                 .valueStream()
@@ -146,15 +126,32 @@ final class Repairs {
                 .collect(Collectors.joining(" ", text(call, "name") + " ", ""));
     }
 
-    /** In a plan, the macro date_bin is a CASE. */
-    private static boolean mayBinDates(JsonNode term) {
-        return term.has("case_checks") && Plans.typeOf(term).equals("DATE");
+    /** In a plan, these macros are a CASE. */
+    private static String functionOf(JsonNode term) {
+        return switch (term.has("case_checks") ? Plans.typeOf(term) : "") {
+            case "" -> text(term, "name");
+            case "DATE" -> "date_bin";
+            case "VARCHAR" -> "array_to_string";
+            default -> "nullif";
+        };
     }
 
-    private static @Nullable String repairOfType(JsonNode term) {
+    private static @Nullable String repairOfMacro(JsonNode choice) {
+        return switch (typeOf(choice) + " " + typeOf(choice.at("/case_checks/0/when_expr/left"))) {
+            case "INT2 NUMERIC", "INT4 NUMERIC", "INT8 NUMERIC" -> "it + 0::decimal(19)";
+            case "INT2 FLOAT8", "INT4 FLOAT8", "INT8 FLOAT8" -> "it::double";
+            default -> typeOf(choice).equals("DATE") ? "date_bin(a, b::timestamptz, c)" : null;
+        };
+    }
+
+    private @Nullable String repairOfType(JsonNode term) {
         if (!is(term, "expression_class", "BOUND_FUNCTION")) {
-            return mayBinDates(term) ? "date_bin(a, b::timestamptz, c)" : null;
+            return term.has("case_checks") ? repairOfMacro(term) : null;
         }
+        List<String> written = term.path("children")
+                .valueStream()
+                .map(part -> typeOf(syntax.asWritten(part)))
+                .toList();
         return switch (signatureOf(term)) {
             // A cast would drop the places that a repair of the argument gives it.
             case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it + 0::decimal(19)";
@@ -162,6 +159,11 @@ final class Repairs {
                 "it::double";
             case "date_trunc TEXT DATE" -> "it::timestamptz";
             case "sign NUMERIC" -> "it::decimal(1)";
+            case "+ FLOAT4 FLOAT4", "- FLOAT4 FLOAT4", "* FLOAT4 FLOAT4", "// FLOAT4 FLOAT4" ->
+                written.stream().anyMatch(type -> type.matches("INT.|NUMERIC"))
+                        ? "a::double " + text(term, "name") + " b::double"
+                        : null;
+            case "timezone TEXT TIMESTAMP" -> written.contains("DATE") ? "timezone(a, b::timestamptz)" : null;
             case "timezone TIMESTAMP" -> "a::timestamptz";
             case "timezone TIMESTAMPTZ" -> "a::timestamp";
             default -> null;
@@ -169,8 +171,10 @@ final class Repairs {
     }
 
     private @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds) {
-        if (text(call, "name").matches("concat|\\|\\|") && Plans.typeOf(call).equals("VARCHAR")) {
-            return repairOfJoined(call);
+        if (Plans.typeOf(call).equals("VARCHAR")) {
+            return new Spelling(syntax).repairOf(call);
+        } else if (is(call, "name", "||") && Plans.typeOf(call).equals("LIST")) {
+            return "array_cat(a, b)";
         }
         return switch (signatureOf(call)) {
             case "- TIMESTAMPTZ TIMESTAMPTZ" -> "pg_elapsed(a::timestamptz, b::timestamptz)";
@@ -183,7 +187,9 @@ final class Repairs {
                         ? null
                         : "pg_later(a::timestamptz, " + (is(call, "name", "-") ? "-" : "") + "b::interval)";
             case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
-            default -> null;
+            case ">> INT4 INT4" -> "a >> (b & 31)";
+            case ">> INT8 INT8" -> "a >> (b & 63)";
+            default -> Floats.repairOf(signatureOf(call));
         };
     }
 

@@ -86,6 +86,7 @@ final class Sandbox implements AutoCloseable {
             throw Database.readOnly();
         }
         Plans.within(statements).forEach(Sandbox::requireKnownTable);
+        Lengths.applyIn(syntax);
         Nesting.boundIn(syntax);
         return syntax.spell();
     }
@@ -134,7 +135,7 @@ final class Sandbox implements AutoCloseable {
     }
 
     static SqlFailure explain(SQLException failure) {
-        String message = String.valueOf(failure.getMessage());
+        String message = String.valueOf(failure.getMessage()).replace(ArithmeticException.class.getName() + ": ", "");
         // The driver may put a line of its own first.
         Matcher parts =
                 Pattern.compile("(?s)(?:.*\nError: )?([\\w ]+) Error: (.*)").matcher(message);

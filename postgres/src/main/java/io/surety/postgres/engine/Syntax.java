@@ -16,8 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Syntax {
     static final String PLACE = "query_location";
 
-    /** A template names each by a letter. */
-    static final int MAX_ARGUMENTS = 26;
+    private static final String ARGUMENT = "pg_given_";
 
     private final Sandbox sandbox;
     private final String sql;
@@ -39,6 +38,11 @@ final class Syntax {
     boolean hasCast(JsonNode cast) {
         return !cast.path(PLACE).equals(cast.path("child").path(PLACE))
                 && Stream.of("::", "cast(", "cast (").anyMatch(word -> hasAt(cast, word));
+    }
+
+    /** A plan's term without a cast that DuckDB added. */
+    JsonNode asWritten(JsonNode term) {
+        return term.has("child") && !hasCast(term) ? term.path("child") : term;
     }
 
     boolean hasAt(JsonNode term, String word) {
@@ -87,7 +91,7 @@ final class Syntax {
     }
 
     /** Leaves out its subqueries, where a name may be another column's. */
-    private static Stream<JsonNode> ownParts(JsonNode node) {
+    static Stream<JsonNode> ownParts(JsonNode node) {
         List<JsonNode> parts = new ArrayList<>(List.of(node));
         for (int at = 0; at < parts.size(); at++) {
             parts.get(at).valueStream().filter(part -> !isQuery(part)).forEach(parts::add);
@@ -156,14 +160,24 @@ final class Syntax {
         String alias = Plans.text(node, "alias");
         node.put("alias", "");
         Plans.within(made)
-                .filter(part -> part.at("/column_names/0").asString("").matches("it|[a-z]"))
+                .filter(part -> part.at("/column_names/0").asString("").matches("it|[a-z]|" + ARGUMENT + "\\d+"))
                 .toList()
                 .forEach(part -> {
                     String name = part.at("/column_names/0").asString();
-                    JsonNode given = name.equals("it") ? node : arguments.get(name.charAt(0) - 'a');
+                    JsonNode given = name.equals("it")
+                            ? node
+                            : arguments.get(
+                                    name.length() == 1
+                                            ? name.charAt(0) - 'a'
+                                            : Integer.parseInt(name.substring(ARGUMENT.length())));
                     ((ObjectNode) part).removeAll().setAll((ObjectNode) given);
                 });
         node.removeAll().setAll(made).put("alias", alias);
+    }
+
+    /** How a template names an argument where letters might run out. */
+    static String argument(int index) {
+        return ARGUMENT + index;
     }
 
     /** Inner terms come before those that hold them, which is the order to replace them in. */

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -115,14 +116,15 @@ record Times(long offset, boolean computed) {
             case "GET" -> step.isScan() ? ALL : ofSeries(node);
             // The query is also planned with these written out.
             case "CTE_REF", "EMPTY_RESULT" -> ALL;
-            case "PROJECTION" -> of(node.path("expressions").path(index), input);
+            case "PROJECTION" ->
+                picked(step, new PlanFilters(step), index)
+                        .orElseGet(() -> of(node.path("expressions").path(index), input));
             case "FILTER" ->
                 Box.both(
                         ofColumn(input, passed),
                         moved(new PlanFilters(input).rangesOf(passed, node.path("expressions"))));
             case "ORDER_BY" -> ofColumn(input, passed);
-            case "DISTINCT" ->
-                is(node, "distinct_type", "DISTINCT_ON") ? ofFirstRows(step, passed) : ofColumn(input, passed);
+            case "DISTINCT" -> ofFirstRows(step, passed);
             case "TOP_N", "LIMIT" -> ofFirstRows(step, index);
             case "EXPRESSION_GET" ->
                 node.path("expressions")
@@ -198,7 +200,11 @@ record Times(long offset, boolean computed) {
         if (argument.isMissingNode()) {
             return ALL;
         } else if (name.matches("min|first|lag|lead")) {
-            return of(argument, input);
+            List<Box> times = of(argument, input);
+            boolean isScalar = name.equals("first") && step.count("groups") == 0;
+            return isScalar && offset < 0 && isInstant(call) && haveNoStart(times)
+                    ? noted(Picks.Kind.SCALAR, call, input)
+                    : times;
         }
         boolean ofAll = step.count("groups")
                         + call.path("partitions").size()
@@ -222,16 +228,20 @@ record Times(long offset, boolean computed) {
         Operator input = step.child(0);
         boolean latestFirst = is(node.at("/orders/0"), "type", "DESCENDING")
                 && node.at("/orders/0/expression/index").asInt(-1) == index;
-        JsonNode column = new PlanFilters(input).definitionOf(index);
         if (latestFirst
                 && node.path("limit").asLong(0) == 1
                 && node.path("offset").asLong(0) == 0
                 && isEveryTime(input, index)) {
             return newest(input);
         }
-        return mayGoBack(column, new PlanFilters(input).followsTime(index))
-                ? noted(Picks.Kind.LIMIT, column, input)
-                : ofColumn(input, index);
+        return picked(step, new PlanFilters(input), index).orElseGet(() -> ofColumn(input, index));
+    }
+
+    /** Empty unless it matters which rows the step picks. */
+    private Optional<List<Box>> picked(Operator step, PlanFilters columns, int index) {
+        return step.picking()
+                .filter(_ -> mayGoBack(columns.definitionOf(index), columns.followsTime(index)))
+                .map(kind -> noted(kind, columns.definitionOf(index), step));
     }
 
     /** Whether what is made of a time that the run picks may be before it, and so gone. */

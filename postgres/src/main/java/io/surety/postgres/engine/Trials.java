@@ -46,6 +46,11 @@ final class Trials implements Evidence {
     }
 
     @Override
+    public Optional<String> pickedText(Picks.Kind kind) {
+        return picks.leastText(kind);
+    }
+
+    @Override
     public List<Box> values(Function<Formula, JsonNode> term) {
         return tried(
                 term,

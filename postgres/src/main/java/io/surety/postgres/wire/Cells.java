@@ -9,12 +9,17 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.OffsetTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -26,17 +31,24 @@ import java.util.stream.Stream;
 
 /** Writes an answer's values, in either format. */
 public final class Cells {
+    private static final DateTimeFormatter DATE = new DateTimeFormatterBuilder()
+            .appendValue(ChronoField.YEAR_OF_ERA, 4, 9, SignStyle.NEVER)
+            .appendPattern("-MM-dd")
+            .toFormatter(Locale.ROOT);
     private static final DateTimeFormatter LOCAL = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .append(DATE)
             .appendLiteral(' ')
             .append(DateTimeFormatter.ISO_LOCAL_TIME)
             .toFormatter(Locale.ROOT);
-    private static final DateTimeFormatter ZONED = new DateTimeFormatterBuilder()
-            .append(LOCAL)
-            .appendOffset("+HH:mm:ss", "+00")
-            .toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter OFFSET =
+            new DateTimeFormatterBuilder().appendOffset("+HH:mm:ss", "+00").toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter ZONED =
+            new DateTimeFormatterBuilder().append(LOCAL).append(OFFSET).toFormatter(Locale.ROOT);
     private static final Pattern INTERVAL = Pattern.compile(
             "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?(?:(-?)(\\d+):(\\d+):([\\d.]+))?");
+
+    /** DuckDB's driver gives an infinite time as the furthest that it can hold, which is further off than this. */
+    private static final int FAR_YEARS = 290_000;
 
     private Cells() {}
 
@@ -44,6 +56,9 @@ public final class Cells {
         if (!binary) {
             String text = text(value, zone);
             return (type == PgType.INTERVAL ? intervalText(text) : text).getBytes(UTF_8);
+        } else if (infinity(value) != 0 && type.bytes > 0) {
+            long lowest = Long.MIN_VALUE >> (Long.SIZE - Byte.SIZE * type.bytes);
+            return whole(type, infinity(value) < 0 ? lowest : ~lowest);
         }
         return switch (type) {
             case BOOL -> whole(type, value.equals(true) ? 1 : 0);
@@ -62,7 +77,7 @@ public final class Cells {
     }
 
     /** PostgreSQL marks a positive part after a negative one. */
-    private static String intervalText(String text) {
+    public static String intervalText(String text) {
         return text.replace("month", "mon")
                 .replaceAll("-1 (year|mon|day)\\b", "$0s")
                 .replaceAll("(-\\d+ \\w+ )(?=\\d)", "$1+");
@@ -77,9 +92,12 @@ public final class Cells {
         return switch (value) {
             case Boolean truth -> truth ? "t" : "f";
             case BigDecimal decimal -> decimal.toPlainString();
-            case Double _, Float _ -> floating((Number) value);
-            case OffsetDateTime time -> ZONED.format(time.atZoneSameInstant(zone));
-            case LocalDateTime time -> LOCAL.format(time);
+            case Double _, Float _ -> floatText((Number) value);
+            case OffsetDateTime time -> timeText(time.atZoneSameInstant(zone), ZONED);
+            case LocalDateTime time -> timeText(time, LOCAL);
+            case LocalDate date -> timeText(date, DATE);
+            case OffsetTime time -> text(time.toLocalTime(), zone) + OFFSET.format(time);
+            case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
             case Object[] items ->
                 Stream.of(items)
@@ -97,11 +115,32 @@ public final class Cells {
                 : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }
 
-    private static String floating(Number number) {
-        double size = Math.abs(number.doubleValue());
-        return size == 0 || (size >= 1e-4 && size < 1e15)
-                ? new BigDecimal(number.toString()).stripTrailingZeros().toPlainString()
-                : number.toString().replace('E', 'e');
+    private static String timeText(Temporal time, DateTimeFormatter format) {
+        return switch (infinity(time)) {
+            case 1 -> "infinity";
+            case -1 -> "-infinity";
+            default -> format.format(time) + (time.get(ChronoField.YEAR) < 1 ? " BC" : "");
+        };
+    }
+
+    /** The sign of an infinite time, or 0. */
+    private static int infinity(Object value) {
+        return value instanceof Temporal time && time.isSupported(ChronoField.YEAR)
+                ? Integer.signum(time.get(ChronoField.YEAR) / FAR_YEARS)
+                : 0;
+    }
+
+    /** Takes a Double or a Float. */
+    public static String floatText(Number number) {
+        if (!Double.isFinite(number.doubleValue())) {
+            return number.toString();
+        }
+        BigDecimal digits = new BigDecimal(number.toString()).stripTrailingZeros();
+        int exponent = digits.precision() - digits.scale() - 1;
+        if (exponent >= -4 && exponent < (number instanceof Float ? 6 : 15)) {
+            return digits.toPlainString();
+        }
+        return digits.scaleByPowerOfTen(-exponent).toPlainString() + String.format(Locale.ROOT, "e%+03d", exponent);
     }
 
     /** DuckDB's driver gives an interval only as text. */

@@ -87,7 +87,21 @@ CREATE MACRO pg_table_size(id) AS NULL::bigint;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 
 -- Functions that DuckDB lacks.
-CREATE MACRO quote_ident(word) AS if(regexp_matches(word, '^[a-z_][a-z0-9_]*$'), word, '"' || replace(word, '"', '""') || '"');
+CREATE MACRO pg_keywords() AS concat_ws(' ', '',
+  'all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char',
+  'character check coalesce collate collation column concurrently constraint create cross current_catalog current_date',
+  'current_role current_schema current_time current_timestamp current_user dec decimal default deferrable desc distinct do else',
+  'end except exists extract false fetch float for foreign freeze from full grant greatest group grouping having ilike in',
+  'initially inner inout int integer intersect interval into is isnull join json json_array json_arrayagg json_exists',
+  'json_object json_objectagg json_query json_scalar json_serialize json_table json_value lateral leading least left like limit',
+  'localtime localtimestamp merge_action national natural nchar none normalize not notnull null nullif numeric offset on only or',
+  'order out outer overlaps overlay placing position precision primary real references returning right row select session_user',
+  'setof similar smallint some substring symmetric system_user table tablesample then time timestamp to trailing treat trim true',
+  'union unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists',
+  'xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable',
+  '');
+CREATE MACRO quote_ident(word) AS if(regexp_matches(word, '^[a-z_][a-z0-9_]*$') AND NOT contains(pg_keywords(), ' ' || word || ' '),
+  word, '"' || replace(word, '"', '""') || '"');
 CREATE MACRO parse_ident(path) AS list_transform(regexp_extract_all(path, '"([^"]|"")*"|[^.\s]+'),
   lambda word: if(word[1] = '"', replace(word[2:-2], '""', '"'), lower(word)));
 CREATE MACRO array_lower(items, dimension) AS if(len(items) > 0 AND dimension = 1, 1, NULL);
@@ -105,6 +119,13 @@ CREATE MACRO "//"(a, b) AS system.main."//"(a, pg_divisor(b));
 CREATE MACRO "%"(a, b) AS system.main."%"(a, pg_divisor(b));
 CREATE MACRO mod(a, b) AS a % b;
 CREATE MACRO regexp_full_match(given, pattern) AS regexp_matches(given, pattern, 's');
+-- In a replacement \& is the match, and a backslash that escapes nothing stays.
+CREATE MACRO pg_replacement(given) AS list_aggr(list_transform(string_split(given, '\\'),
+  lambda pg_part: replace(system.main.regexp_replace(pg_part, '\\([^1-9&]|$)', '\\\0', 'g'), '\&', '\0')), 'string_agg', '\\');
+CREATE MACRO regexp_replace(given, pattern, other) AS system.main.regexp_replace(given, pattern, pg_replacement(other), 's'),
+  (given, pattern, other, flags) AS system.main.regexp_replace(given, pattern, pg_replacement(other), 's' || flags);
+CREATE MACRO pg_typeof(given) AS regexp_replace(replace(replace(replace(regexp_replace(lower(typeof(given)), 'decimal\(.*?\)', 'numeric'),
+  'varchar', 'text'), 'double', 'double precision'), 'float', 'real'), '^(time|timestamp)(\[|$)', '\1 without time zone\2');
 CREATE MACRO "~*"(given, pattern) AS regexp_matches(given, pattern, 'si');
 CREATE MACRO "!~*"(given, pattern) AS NOT given ~* pattern;
 CREATE MACRO "~~"(given, pattern) AS like_escape(given, pattern, '\');
@@ -126,14 +147,27 @@ CREATE MACRO pg_trunc(part, moment) AS CASE
 CREATE MACRO pg_months(span) AS to_months(12 * year(span) + month(span));
 CREATE MACRO pg_later(moment, span) AS moment + pg_months(span) + to_days(day(span)) + (span - pg_months(span) - to_days(day(span)));
 CREATE MACRO pg_round(x) AS if(abs(x - trunc(x)) = 0.5, 2 * round(x / 2), round(x));
-CREATE MACRO pg_float_text(x) AS regexp_replace(x::text, '\.0$', '');
+
+-- For Meanings.java. DuckDB has a year 0, and makes local times of a series of dates.
+CREATE MACRO pg_year(given) AS CASE WHEN given = 0 THEN error('there is no year 0') ELSE given + (given < 0)::int END;
+CREATE MACRO pg_series_start(low date, high date) AS low::timestamptz, (low, high) AS low;
+CREATE MACRO pg_any(truths) AS list_contains(truths, true) OR (list_count(truths) < len(truths) AND NULL);
+
+-- For Spelling.java.
 CREATE MACRO pg_interval_text(x) AS regexp_replace(
-  regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\0s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g');
-CREATE MACRO pg_boolean_text(x) AS left(x::text, 1);
+  regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\&s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g');
+CREATE MACRO pg_iso_time(x) AS regexp_replace(regexp_replace(x::text, ' ', 'T'), '[-+]\d\d$', '\&:00');
+CREATE MACRO pg_enclosed(opening, items, closing) AS
+  opening || list_transform([items], lambda pg_items: array_to_string(pg_items, ','))[1] || closing;
+CREATE MACRO pg_item_text(x) AS
+  coalesce(if(regexp_matches(x, '(?i)^(null)?$|[\s\v{},"\\]'), '"' || regexp_replace(x, '["\\]', '\\\&', 'g') || '"', x), 'NULL');
+CREATE MACRO pg_field_text(x) AS
+  coalesce(if(regexp_matches(x, '^$|[\s\v(),"\\]'), '"' || regexp_replace(x, '["\\]', '\&\&', 'g') || '"', x), '');
 
 -- For Picks.java and Trials.java. The lambda keeps a subquery from running twice.
 CREATE MACRO pg_seconds(given) AS CASE
   WHEN typeof(given) IN ('DOUBLE', 'BIGINT') THEN try_cast(given AS double)
   WHEN regexp_matches(typeof(given), '^(TIMESTAMP[ A-Z]*|DATE)$') THEN epoch(try_cast(given AS timestamptz)) END;
 CREATE MACRO pg_noted(kind, given) AS
-  list_filter([given], lambda pg_value: pg_note(kind || typeof(pg_value), pg_seconds(pg_value)) IS NOT false)[1];
+  list_filter([given], lambda pg_value: if(typeof(pg_value) = 'VARCHAR',
+    pg_note_text(kind || 'VARCHAR', pg_value::text), pg_note(kind || typeof(pg_value), pg_seconds(pg_value))) IS NOT false)[1];

@@ -1,0 +1,110 @@
+package io.surety.postgres.engine;
+
+import io.surety.postgres.wire.Cells;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBFunctions;
+import org.jspecify.annotations.Nullable;
+
+/** Arithmetic that fails where PostgreSQL's does, and DuckDB's gives infinity, NaN or zero. A macro would compute each operand thrice. */
+enum Floats {
+    PLUS("\\+"),
+    MINUS("-"),
+    TIMES("\\*"),
+    OVER("//"),
+    POWER("\\^|pow|power"),
+    EXP("exp");
+
+    private final String signature;
+
+    Floats(String names) {
+        signature = "(" + names + ") FLOAT8" + (names.equals("exp") ? "" : " FLOAT8");
+    }
+
+    static void register(Connection connection) throws SQLException {
+        for (Floats operation : values()) {
+            try (var builder = DuckDBFunctions.scalarFunction()) {
+                builder.withName(operation.function())
+                        .withParameters(Double.class, Double.class)
+                        .withReturnType(Double.class)
+                        .withDoubleFunction(operation::checked)
+                        .register(connection);
+            }
+        }
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName("pg_float_text")
+                    .withParameters(Double.class, Boolean.class)
+                    .withReturnType(String.class)
+                    .withNullInNullOut()
+                    .withFunction(Floats::text)
+                    .register(connection);
+        }
+        DuckDBDriver.clearFunctionsRegistry();
+    }
+
+    private static @Nullable String text(@Nullable Double number, Boolean single) {
+        if (number == null) {
+            return null;
+        }
+        return single ? Cells.floatText(number.floatValue()) : Cells.floatText(number);
+    }
+
+    /** The template that replaces a call with this name and these types. */
+    static @Nullable String repairOf(String call) {
+        return Stream.of(values())
+                .filter(operation -> call.matches(operation.signature))
+                .map(Floats::template)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** DuckDB reorders conditions unless it knows that one can fail, as pg_divisor and a subscript can. */
+    private String template() {
+        return function()
+                + switch (this) {
+                    case OVER -> "(a::double, pg_divisor(b)::double)";
+                    case POWER -> "([a::double][1], b::double)";
+                    case EXP -> "([a::double][1], 0)";
+                    default -> "(a::double, b::double)";
+                };
+    }
+
+    private String function() {
+        return "pg_" + name().toLowerCase(Locale.ROOT);
+    }
+
+    private double checked(double a, double b) {
+        double result = switch (this) {
+            case PLUS -> a + b;
+            case MINUS -> a - b;
+            case TIMES -> a * b;
+            case OVER -> a / b;
+            // Java alone makes NaN of these.
+            case POWER -> a == 1 || (a == -1 && Double.isInfinite(b)) ? 1 : Math.pow(a, b);
+            case EXP -> Math.exp(a);
+        };
+        if (!Double.isFinite(a) || !Double.isFinite(b)) {
+            return result;
+        } else if (Double.isNaN(result)) {
+            throw new ArithmeticException("a negative number has only whole powers");
+        } else if (Double.isInfinite(result)) {
+            throw new ArithmeticException("value out of range: overflow");
+        } else if (result == 0 && !isZero(a, b)) {
+            throw new ArithmeticException("value out of range: underflow");
+        }
+        return result;
+    }
+
+    /** Whether a result of 0 is exact. */
+    private boolean isZero(double a, double b) {
+        return switch (this) {
+            case PLUS, MINUS -> true;
+            case TIMES -> a == 0 || b == 0;
+            case OVER, POWER -> a == 0;
+            case EXP -> false;
+        };
+    }
+}

@@ -1,0 +1,40 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.Plans.text;
+
+import java.sql.SQLException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Cuts what is cast to char(n), and rounds what is cast to timestamp(n). {@link Dialect} renames both, or the parser would drop the n. */
+final class Lengths {
+    private Lengths() {}
+
+    static void applyIn(Syntax syntax) throws SQLException {
+        Plans.within(syntax.root())
+                .flatMap(node -> node.path("select_list").valueStream())
+                .filter(column ->
+                        !templateOf(column).isEmpty() && text(column, "alias").isEmpty())
+                .forEach(column -> ((ObjectNode) column).put("alias", nameOf(Plans.uncast(column))));
+        for (JsonNode term : syntax.terms()) {
+            if (!templateOf(term).isEmpty()) {
+                syntax.replace(term, templateOf(term));
+            }
+        }
+    }
+
+    private static String nameOf(JsonNode term) {
+        JsonNode names = term.path("column_names");
+        return names.path(names.size() - 1).stringValue(text(term, "function_name"));
+    }
+
+    private static String templateOf(JsonNode term) {
+        JsonNode type = term.at("/cast_type/type_info");
+        int length = type.at("/user_type_modifiers/0/value").asInt(0);
+        return switch (text(type, "name")) {
+            case "pg_char" -> "left(a::text, " + length + ")";
+            case "pg_timestamp" -> "make_timestamp(round(epoch_us(a::timestamp), " + (length - 6) + ")::bigint)";
+            default -> "";
+        };
+    }
+}

@@ -1,0 +1,90 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.Plans.is;
+import static io.surety.postgres.engine.Plans.text;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds the filters that keep only the first rows by rank. Like a LIMIT, they pick times that only the run can tell.
+ *
+ * @param input the operator whose columns the conditions refer to
+ */
+record Ranks(Operator input) {
+    static final String TYPES = "WINDOW_(ROW_NUMBER|RANK|RANK_DENSE|NTILE)";
+
+    private static final long ANY = Long.MAX_VALUE;
+
+    static boolean arePickedBy(Operator step) {
+        return lastKeptBy(step) != ANY;
+    }
+
+    /** The last rank that any such filter keeps, or 0. */
+    static long lastKeptIn(List<JsonNode> plans) {
+        return plans.stream()
+                .flatMap(plan -> new Operator(plan, null, _ -> OptionalLong.empty(), Evidence.NONE).steps())
+                .filter(Ranks::arePickedBy)
+                .mapToLong(Ranks::lastKeptBy)
+                .max()
+                .orElse(0);
+    }
+
+    /** Takes the step that gives a subquery's columns, which DuckDB moves the filter under. */
+    private static long lastKeptBy(Operator step) {
+        Operator filter = step.child(0);
+        return step.type().equals("PROJECTION") && filter.type().equals("FILTER")
+                ? new Ranks(filter.child(0))
+                        .lastOfEach(filter.node().path("expressions"))
+                        .min()
+                        .orElse(ANY)
+                : ANY;
+    }
+
+    private LongStream lastOfEach(JsonNode conditions) {
+        return conditions.valueStream().mapToLong(this::lastPassing);
+    }
+
+    private long lastPassing(JsonNode condition) {
+        JsonNode left = condition.path("left");
+        JsonNode right = condition.path("right");
+        JsonNode parts = condition.path("children");
+        return switch (text(condition, "type")) {
+            case "CONJUNCTION_AND" -> lastOfEach(parts).min().orElse(ANY);
+            case "CONJUNCTION_OR" -> lastOfEach(parts).max().orElse(ANY);
+            case "COMPARE_EQUAL" -> Math.min(upTo(left, right), upTo(right, left));
+            case "COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO" -> upTo(left, right);
+            case "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO" -> upTo(right, left);
+            case "COMPARE_BETWEEN" -> upTo(condition.path("input"), condition.path("upper"));
+            case "COMPARE_IN" ->
+                parts.valueStream()
+                        .skip(1)
+                        .mapToLong(item -> upTo(parts.path(0), item))
+                        .max()
+                        .orElse(ANY);
+            default -> ANY;
+        };
+    }
+
+    private long upTo(JsonNode term, JsonNode bound) {
+        return isRank(term) ? Plans.valueOf(bound).asLong(ANY) : ANY;
+    }
+
+    /** Rows that are ranked anew for each time, or each hour, come from all that is retained. */
+    private boolean isRank(JsonNode term) {
+        if (!is(term, "type", "BOUND_REF")) {
+            return false;
+        }
+        Operator below = input.child(0);
+        int index = term.path("index").asInt(0);
+        if (input.type().equals("WINDOW") && index >= below.width()) {
+            JsonNode call = input.node().path("expressions").path(index - below.width());
+            return text(call, "type").matches(TYPES)
+                    && call.path("partitions").valueStream().noneMatch(new PlanFilters(below)::followsTime);
+        }
+        JsonNode origin = new PlanFilters(input).originOf(term);
+        return origin != null && new Ranks(below).isRank(origin);
+    }
+}
