@@ -98,7 +98,11 @@ final class ResultsCommand implements Callable<Integer> {
             if (each.name().equals(task) && each.first() != null && until < each.first()) {
                 System.err.println(
                         "The first result of " + task + " is at " + each.first() + ", which is after --until.");
+                return;
             }
+        }
+        if (from == null && !skipEmpty) {
+            System.err.println("There is no result from the newest through --until. For earlier ones, give --from.");
         }
     }
 

@@ -18,13 +18,22 @@ import tools.jackson.databind.node.MissingNode;
 final class Defaults {
     private final SinkRecord record;
     private final Stages stages;
+    private final Rerun rerun;
     private @Nullable JsonPointer unsent;
     private boolean parsed;
     private @Nullable OwnJson own;
     private boolean lacksNothing;
+    /** What the transforms make of it if its schema has none. */
+    private @Nullable OwnJson withoutDefaults;
+
     private final Set<String> inDoubt = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     Defaults(SinkRecord record, Stages stages) {
+        this(record, stages, Rerun.NONE);
+    }
+
+    Defaults(SinkRecord record, Stages stages, Rerun rerun) {
+        this.rerun = rerun;
         this.record = record;
         this.stages = stages;
     }
@@ -48,7 +57,7 @@ final class Defaults {
     /** For a field whose value equals its default. */
     boolean wasSent(JsonPointer field, boolean optional) {
         byte[] bytes = Originals.valueOf(record);
-        if (stages.keepNulls() || bytes == null) {
+        if (bytes == null || (stages.keepNulls() && !(stages.foreign() && optional))) {
             return true;
         }
         if (!parsed) {
@@ -56,6 +65,14 @@ final class Defaults {
             own = OwnJson.of(bytes, stages.value().parsing());
             // A transform may have moved or renamed the field, which matters only if some default was put in.
             lacksNothing = own != null && own.hasSchema() && !own.needsDefault();
+            if (stages.keepNulls() && own != null && own.needsDefault()) {
+                // Another maker's transform may ignore the setting.
+                withoutDefaults = new Trial(record, rerun).resultOf(own.withoutDefaults());
+            }
+        }
+        if (stages.keepNulls()) {
+            return withoutDefaults == null
+                    || !withoutDefaults.payload().at(field).isNull();
         }
         JsonNode there = own == null || stages.mayHaveMoved(field)
                 ? MissingNode.getInstance()
@@ -74,7 +91,8 @@ final class Defaults {
     /** Whether a value would be saved as a null that the record does not show, as it would not if a transform had moved it. */
     boolean inDoubt(StreamSchema schema) {
         return !inDoubt.isEmpty()
-                && (schema.ofTable() || schema.nullable().stream().anyMatch(column -> inDoubt.contains(column.name())));
+                && (schema.ofTable() ? schema.columns() : schema.nullable())
+                        .stream().anyMatch(column -> inDoubt.contains(column.name()));
     }
 
     /** To follow a refusal's detail. Empty unless some value was taken for a null. */

@@ -297,7 +297,7 @@ final class Delivery {
 
     private void read(int index, RecordText.Form form, Messages messages) {
         try {
-            Defaults defaults = new Defaults(records.get(index), form.stages());
+            Defaults defaults = new Defaults(records.get(index), form.stages(), form.rerun());
             Object value = records.get(index).value();
             RecordText text = Conversion.textOf(records.get(index), form, readings.schema(), defaults);
             if (text == null) {

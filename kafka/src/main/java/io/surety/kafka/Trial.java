@@ -35,7 +35,9 @@ final class Trial {
                         .allMatch(result -> result != null && unchanged.test(result));
     }
 
-    private @Nullable OwnJson resultOf(byte[] value) {
+    /** Null if the transforms drop the record with that value, or fail on it. */
+    @Nullable
+    OwnJson resultOf(byte[] value) {
         try {
             SinkRecord made = rerun.with(record, value);
             if (made == null || made.value() == null) {
@@ -45,7 +47,6 @@ final class Trial {
                     made.value(), made.valueSchema(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
             return OwnJson.of(text.bytes(), Parsing.PLAIN);
         } catch (ReflectiveOperationException | RuntimeException _) {
-            // A transform that fails on the other value does depend on it.
             return null;
         }
     }

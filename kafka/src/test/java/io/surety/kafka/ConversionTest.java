@@ -351,6 +351,58 @@ class ConversionTest {
         }
     }
 
+    @Test
+    void aTransformThatIgnoresTheSettingForNullsFillsNoneIn() {
+        Map<String, String> real = json("transforms", "t", "transforms.t.type", ReplaceField.Value.class.getName());
+        Map<String, String> said = toldToKeepNulls();
+        Sink sink = new Sink(
+                TABLE, said, (_, bytes) -> transformed(real, null, new String(bytes, UTF_8).replace('"', '\'')));
+        sink.put(
+                transformed(real, null, withDefaults("null", "7")), transformed(real, null, withDefaults("7", "null")));
+        assertThat(sink.saved).containsExactly("a@1000=deleted", "a@1000=7");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its schema is not in its bytes", withExceptions = AssertionError.class)
+    void norDoesItInBinaryData() {
+        Map<String, String> said = toldToKeepNulls();
+        said.put("value.converter", "com.example.Avro");
+        SchemaAndValue filled = convert(Map.of(), "value", withDefaults("null", "1"));
+        assertThat(new Sink(STREAM, said).put(Sink.record(null, new byte[5], SchemaAndValue.NULL, filled, 0)).saved)
+                .isEmpty();
+    }
+
+    private static Map<String, String> toldToKeepNulls() {
+        return json(
+                "transforms",
+                "t",
+                "transforms.t.type",
+                "com.example.Reshape",
+                "transforms.t." + Stages.NULLS_SETTING,
+                "false",
+                "value.converter." + Stages.NULLS_SETTING,
+                "false");
+    }
+
+    @Test
+    void aDefaultInAFieldThatATableIgnoresRefusesNothing() {
+        Map<String, String> settings = json(
+                "transforms",
+                "t",
+                "transforms.t.type",
+                ReplaceField.Value.class.getName(),
+                "transforms.t.renames",
+                "note:remark");
+        assertThat(saved(settings, "'a'", withDefaults("5", "null"))).containsExactly("a@1000=5");
+    }
+
+    private static String withDefaults(String load, String note) {
+        return ("{'schema':{'type':'struct','fields':[{'field':'ts','type':'int64'},{'field':'dev','type':'string'},"
+                        + "{'field':'load',SEVEN},{'field':'note',SEVEN}]},'payload':{'ts':1,'dev':'a','load':" + load
+                        + ",'note':" + note + "}}")
+                .replace("SEVEN", "'type':'int64','optional':true,'default':7");
+    }
+
     /** Under another maker's transform, which the sink can run again. */
     private static Sink withLoadOf(String sent, Function<Map<?, ?>, Object> load) {
         Map<String, String> settings = json("transforms", "t", "transforms.t.type", "com.example.Reshape");
