@@ -105,7 +105,7 @@ final class ResultReader implements Runnable {
     /** Changes go on from the last result that was had, whose line is dropped. Only then can a node say what it withholds. */
     private void resume(URI node) throws IOException, InterruptedException {
         Long last = base();
-        position = last == null ? sequence.next() : last;
+        position = last != null && sequence.lastStands() ? last : sequence.next();
         while (true) {
             try {
                 follow(node);

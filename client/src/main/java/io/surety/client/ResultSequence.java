@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResultSequence {
     private static final int MAX_UNREAD = 4;
+    private static final Pattern END_OF_LABEL = Pattern.compile("\"decided_at\":[-\\d.]+");
 
     private final ResultQuery query;
     private final ArrayDeque<URI> freeNodes;
@@ -28,6 +31,9 @@ final class ResultSequence {
     private @Nullable Long last;
     private @Nullable Long start;
     private boolean lastWasEmpty;
+    /** The last line up to its rows and globals. Null once a node has given that result otherwise. */
+    private @Nullable String lastLabel;
+
     private long count;
     private long servedNs = System.nanoTime();
     private @Nullable Long refusedSinceNs;
@@ -100,6 +106,11 @@ final class ResultSequence {
         return last;
     }
 
+    /** Whether changes can build on the last line. After two lost machines, its result may have been made again. */
+    synchronized boolean lastStands() {
+        return lastLabel != null;
+    }
+
     /** With {@code skipEmpty}, whether the last line shows that an empty result would have nothing to remove. */
     synchronized boolean lastWasEmpty() {
         return lastWasEmpty;
@@ -134,10 +145,14 @@ final class ResultSequence {
         if (!ended && isNew(line)) {
             unread.add(line);
             last = line.windowEnd();
+            lastLabel = labelOf(line);
             lastWasEmpty = query.skipEmpty() && isEmpty(line);
             next = query.after(last);
             ended = ++count == query.limit() || query.endsBefore(next);
             notifyAll();
+        } else if (Objects.equals(last, line.windowEnd()) && !labelOf(line).equals(lastLabel)) {
+            lastLabel = null;
+            throw SuretyException.unavailable("the result at " + last + " was made again");
         }
     }
 
@@ -187,6 +202,11 @@ final class ResultSequence {
     synchronized void close() {
         unread.clear();
         end(null);
+    }
+
+    private static String labelOf(Results.Line line) {
+        Matcher end = END_OF_LABEL.matcher(line.json());
+        return line.json().substring(0, end.find() ? end.end() : 0);
     }
 
     /** Neither text can occur inside a string, where quotes are escaped. */

@@ -144,6 +144,20 @@ class ResultReaderTest {
         assertThat(next()).contains(result(1));
     }
 
+    @Test
+    void changesDoNotBuildOnAResultThatWasMadeAgain() throws InterruptedException {
+        String line = "{\"window_end\":%d,\"quality\":{%s},\"decided_at\":9.000,\"rows\":%s}\n";
+        replies.add(body -> body.print(progress(1) + line.formatted(1, "", "[[1],[2]]")));
+        replies.add(body ->
+                body.print(progress(1) + line.formatted(1, "\"gap\":[0,1]", "[[1]]") + line.formatted(2, "", "[]")));
+        replies.add(body -> body.print(progress(2) + line.formatted(2, "", "[[1]]")));
+        readChangesSkippingEmpty();
+
+        assertThat(next()).isPresent();
+        assertThat(sequence.take().orElseThrow())
+                .matches(second -> second.whole() && second.json().contains("[[1]]"));
+    }
+
     private void readChangesSkippingEmpty() {
         ResultQuery changes = new ResultQuery(
                 "t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.CHANGES, List.of(), true, false, "", Credentials.NONE);

@@ -1,7 +1,6 @@
 package io.surety.cluster.results;
 
 import io.surety.control.ResultHeader;
-import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
@@ -19,12 +18,12 @@ final class ResultAssembler {
     private final boolean readsRows;
 
     private final TaskRows rows;
-    private final Backups backups;
+    private final TaskFeeds feeds;
     private FeedCursor headers;
 
     ResultAssembler(TaskFeeds feeds, TaskEntry task, HashRange share, boolean readsRows) {
         this.task = task;
-        this.backups = feeds.backups();
+        this.feeds = feeds;
         this.readsRows = readsRows;
 
         this.rows = new TaskRows(feeds, task, share);
@@ -67,7 +66,7 @@ final class ResultAssembler {
                 task.name(),
                 windowEnd,
                 header,
-                header.gaps(backups.gapsIn(task, windowEnd)),
+                header.gaps(feeds.backups().gapsIn(task, windowEnd)),
                 globalsAt(header, windowEnd),
                 view(),
                 nextChange());

@@ -30,6 +30,7 @@ final class TaskRows {
     private FeedCursor globals;
     private long rowsAt = Long.MIN_VALUE;
     private long preparedFor = Long.MIN_VALUE;
+    private long knownGaps;
 
     TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share) {
         this.feeds = feeds;
@@ -58,7 +59,7 @@ final class TaskRows {
         boolean ready = globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         List<PartitionEntry> wanted =
                 owners.stream().filter(owner -> owner.keys().overlaps(share)).toList();
-        dropAllBut(wanted);
+        dropAllBut(hasNewGap() ? List.of() : wanted);
         feeds.follow(wanted);
         for (PartitionEntry owner : wanted) {
             int partition = owner.number();
@@ -126,6 +127,15 @@ final class TaskRows {
         return view.heapBytes()
                 + globals.heapBytes()
                 + rows.values().stream().mapToLong(FeedCursor::heapBytes).sum();
+    }
+
+    /** Rows are made again without readings that were lost, and later changes then build on those. */
+    private boolean hasNewGap() {
+        long before = knownGaps;
+        knownGaps = feeds.backups().gaps().stream()
+                .filter(gap -> gap.streamId() == task.streamId())
+                .count();
+        return knownGaps != before;
     }
 
     /** The rows of a partition that was split give way to its children's, in the same result. */

@@ -133,6 +133,7 @@ public final class Mending {
                                 task.id(),
                                 draft.markOf(FeedId.results(task.id())).safe()));
                 draft.put(draft.map().backups().plus(new Backups.Gap(each.id(), from, to, standing, openAfter)));
+                WebhookEdits.renew(draft, graph.map().tasksOf(each.id()));
             }
         }
     }

@@ -60,6 +60,11 @@ public final class WebhookEdits {
         return new Applied.Change(wanted.name(), before == null ? "created" : "updated", first);
     }
 
+    /** Call it when results that may have been sent are made again. Changes could not build on what the receivers hold. */
+    public static void renew(Draft draft, List<TaskEntry> tasks) {
+        tasks.forEach(task -> of(draft, task).forEach(entry -> draft.put(entry.renewed(draft.newId()))));
+    }
+
     static Applied.Change unchanged(WebhookDefinition wanted) {
         return new Applied.Change(wanted.name(), CatalogEdits.UNCHANGED, null);
     }

@@ -49,6 +49,13 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
         return new WebhookEntry(duty.at(cursor), newNode);
     }
 
+    /** Its next generation, which goes on with every row. */
+    WebhookEntry renewed(long id) {
+        Webhooks.Cursor next = new Webhooks.Cursor(
+                duty.cursor().owedFrom(), false, duty.cursor().missed(), null);
+        return new WebhookEntry(new Webhooks.Duty(id, definition(), duty.taskId(), duty.slideSeconds(), next), node);
+    }
+
     /** In a restored cluster it starts with every row, since its receiver may hold later ones from the old cluster. */
     WebhookEntry restored() {
         return at(Webhooks.Cursor.before(duty.cursor().owedFrom()), "");

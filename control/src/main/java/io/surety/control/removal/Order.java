@@ -5,6 +5,7 @@ import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.WebhookEdits;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ public record Order(List<String> nodes, ControlState newest, List<String> emptie
                 logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), losing, nowMs);
         NodeEdits.strikeOff(draft, nodes);
         draft.resume(random, true);
+        WebhookEdits.renew(draft, draft.map().tasks());
         return draft.state().since(logged.version());
     }
 }
