@@ -23,3 +23,4 @@ Writing the test showed more. A subscription that lived through the loss kept th
 | A whole delivery after each reconnection of a webhook | Every failover would repeat every alert. |
 
 **Tests.** All of `RevisedRowsTest` failed, and so did `ResultReaderTest.changesDoNotBuildOnAResultThatWasMadeAgain`.
+The finder's script passes on real nodes, with and without subscriptions that break, once its subscriber takes the line that it resumes from.
