@@ -14,7 +14,7 @@ from audit.load.clients import Clients
 from audit.plan import Plan
 from audit.report import Report, check, summarise
 from audit.rig.sandbox import why_unavailable
-from audit.scripts import upgrade
+from audit.scripts import sessions, upgrade
 from audit.suite import run_all
 
 CORES_A_RUN = 5
@@ -34,6 +34,7 @@ def contracts(options: argparse.Namespace) -> list[Report]:
         plans.append(replace(_plan(options, "growth", seed, []), size=3, wide=False, bulk_plugs=0))
         plans.append(replace(_plan(options, "catalog", seed, []), size=5, wide=False, bulk_plugs=0))
         plans.append(replace(_plan(options, "steady", seed, []), size=5, wide=False, bulk_plugs=0))
+        plans.append(replace(_plan(options, "sessions", seed, sessions.KINDS), size=3, wide=False, bulk_plugs=0))
     return _play(options, [plan for plan in plans if plan.script in options.script])
 
 
@@ -126,7 +127,7 @@ def parser() -> argparse.ArgumentParser:
     command.set_defaults(action=faults)
 
     command = commands.add_parser("contracts", parents=[local], help="overload, skew, change and resize clusters here")
-    scripts = ["overload", "scaling", "growth", "catalog", "steady"]
+    scripts = ["overload", "scaling", "growth", "catalog", "steady", "sessions"]
     command.add_argument("--script", nargs="+", choices=scripts, default=scripts, help="default: all")
     command.set_defaults(action=contracts, size=None, wide=False)
 

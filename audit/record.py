@@ -66,6 +66,22 @@ class Stray(Call):
 
 
 @dataclass
+class Pulses:
+    """What one meter did at QoS 2. A pulse is completed by its PUBCOMP."""
+
+    meter: int
+    begun: int = 0
+    completed: int = 0
+    resends: int = 0
+    sessions_lost: int = 0
+
+
+@dataclass
+class Metered(Call):
+    """The pulses that counted, by second and meter."""
+
+
+@dataclass
 class Kept(Call):
     """A node's list of kept messages, each with a digest in place of its payload."""
 
@@ -407,7 +423,7 @@ RefusalEvent = Stray | Kept | Counters
 UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
-Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent | ProbeEvent | RefusalEvent
+Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent | ProbeEvent | RefusalEvent | Pulses | Metered
 
 
 class Recorder:

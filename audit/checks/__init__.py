@@ -107,6 +107,7 @@ SCRIPT_CHECKS: list[Check] = [
     catalog.answered_changes_hold_everywhere,
     catalog.probed_readings_count_once,
     catalog.max_rate_changes_at_the_named_slide,
+    mqtt.pulses_count_once,
     refusals.refusals_are_counted,
     refusals.refused_messages_are_kept,
     restarts.failing_query_fails_for_everyone,

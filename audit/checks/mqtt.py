@@ -1,11 +1,12 @@
 """What only MQTT promises. A PUBACK also counts as a send's verdicts in every other check."""
 
 import json
+from collections import Counter
 from collections.abc import Iterator
 
 from audit.checks.evidence import ACKNOWLEDGED, Evidence
 from audit.job import LATENESS_S
-from audit.record import Publish
+from audit.record import Metered, Publish, Pulses
 
 CODES = {"late": 0x83, "future": 0x83, "conflict": 0x83, "over_rate": 0x97, "invalid": 0x99}
 
@@ -36,3 +37,14 @@ def mqtt_refusals_are_explicit(evidence: Evidence) -> Iterator[str]:
 
 def pubacks_come_in_order(evidence: Evidence) -> Iterator[str]:
     return (str(publish) for publish in evidence.all(Publish) if publish.out_of_order)
+
+
+def pulses_count_once(evidence: Evidence) -> Iterator[str]:
+    """At QoS 2 in a persistent session, a message with no time of its own is neither lost nor doubled."""
+    counted = Counter[int]()
+    for metered in evidence.all(Metered):
+        for line in metered.body.split("\n"):
+            counted.update(dict(json.loads(line)["rows"]) if line.startswith('{"task"') else {})
+    for pulses in evidence.all(Pulses):
+        if pulses.sessions_lost or not 0 < pulses.begun == pulses.completed == counted[pulses.meter]:
+            yield f"{counted[pulses.meter]} counted of {pulses}"

@@ -8,7 +8,7 @@ from audit.checks.evidence import Evidence
 from audit.checks.truth import median
 from audit.job import CHECKED, LATENESS_S
 from audit.load.fleet import BURST_MILLIWATTS
-from audit.record import Applied, Decision, Deleted, Fault, Limited, Move, Probe, Promised, Reading, Resumed
+from audit.record import Applied, Decision, Deleted, Fault, Limited, Move, Probe, Promised, Pulses, Reading, Resumed
 
 DECISIONS = {
     "replica moves": "began to move",
@@ -40,6 +40,7 @@ def reached(evidence: Evidence) -> Counter[str]:
     paths["probes of what was deleted"] = sum(probe.status == 404 for probe in evidence.all(Probe))
     paths["probes over a lowered rate"] = sum('"over_rate"' in probe.body for probe in evidence.all(Probe))
     paths["read after a long outage"] = sum(each.status == 200 for each in evidence.all(Resumed))
+    paths["pulses sent again"] = sum(each.resends for each in evidence.all(Pulses))
     paths["messages kept"] = len(refusals.owed_messages(evidence))
     paths.update(f"pauses {'unnoticed' if unnoticed else 'noticed'}" for _, unnoticed in stragglers.outcomes(evidence))
     faults = evidence.all(Fault)

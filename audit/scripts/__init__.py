@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from audit.faults.stage import Stage
 from audit.plan import Plan
-from audit.scripts import catalog, faults, growth, overload, pairs, scaling, steady, upgrade
+from audit.scripts import catalog, faults, growth, overload, pairs, scaling, sessions, steady, upgrade
 
 SCRIPTS: dict[str, Callable[[Stage, Plan], None]] = {
     "faults": faults.play,
@@ -13,6 +13,7 @@ SCRIPTS: dict[str, Callable[[Stage, Plan], None]] = {
     "growth": growth.play,
     "catalog": catalog.play,
     "steady": steady.play,
+    "sessions": sessions.play,
     "every-pair": pairs.every_pair,
     "pairs-amid-changes": pairs.amid_changes,
     "rolling-upgrade": upgrade.one_at_a_time,

@@ -15,8 +15,10 @@ from audit.record import (
     Kept,
     Ledger,
     Lowered,
+    Metered,
     Probe,
     Publish,
+    Pulses,
     Quotient,
     Restarted,
     Resumed,
@@ -58,6 +60,10 @@ def ledger(count: int) -> Ledger:
     return Ledger(URL, T + 5, T + 6, 200, results(count), "s", since=T - 1, until=SLIDE)
 
 
+def metered(*counts: int) -> Metered:
+    return Metered(URL, T, T, 200, "".join(json.dumps({"task": "t", "rows": [[7, n]]}) + "\n" for n in counts))
+
+
 def counters(late: int, since: float = T) -> Counters:
     line = f'surety_refused_readings_total{{reason="late",stream="checked"}} {late}.0'
     return Counters(URL, T + 9, T + 9, 200, line, since)
@@ -77,6 +83,12 @@ def resumed(body: str, after_s: float = 5) -> Resumed:
 
 DOCTORED: dict[str, dict[str, list[Event]]] = {
     "steady_load_moves_nothing": {"a move": [Steady(T, T + 9), MOVE]},
+    "pulses_count_once": {
+        "lost": [Pulses(7, 3, 3), metered(1, 1)],
+        "doubled": [Pulses(7, 3, 3), metered(2, 2)],
+        "never answered": [Pulses(7, 3, 2), metered(1, 1)],
+        "a session forgotten": [Pulses(7, 3, 3, sessions_lost=1), metered(1, 2)],
+    },
     "answered_changes_hold_everywhere": {
         "served though deleted": [Exists(T - 1, T + 1, "s", there=False), probe()],
         "missing though created": [Exists(T - 1, T + 1, "s", there=True), probe(404)],
@@ -124,6 +136,7 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
 }
 CLEAN: dict[str, list[Event]] = {
     "two down": [TWO_DOWN, *EXACT, RESTARTED, Status(URL, T + 8, T + 8, 200, "")],
+    "pulses": [Pulses(7, 3, 3, resends=5), metered(1, 2)],
     "a move afterwards": [Steady(T, T + 4), MOVE],
     "told to send again": [Exists(T - 1, T + 1, "s", there=True), probe(503), ledger(8), ledger(0)],
     "overlapping a deletion": [Exists(T + 0.05, T + 1, "s", there=False), probe(), ledger(8)],
