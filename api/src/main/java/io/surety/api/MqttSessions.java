@@ -131,6 +131,9 @@ public interface MqttSessions {
         }
     }
 
+    /** Comes before a message is kept as refused. Its rows never get other times, under which a resend would count. */
+    record Refuse(Packet packet) implements Action {}
+
     /**
      * Comes before the PUBACK or PUBREC.
      *
@@ -180,10 +183,11 @@ public interface MqttSessions {
      *
      * @param inherited whether rows may have been saved under them already
      * @param sameValues whether any such rows are known to have been read as they are now
+     * @param refused whether a {@link Refuse} has made them final
      */
-    record Stamped(List<Stamp> stamps, boolean inherited, boolean sameValues) implements Reply {
+    record Stamped(List<Stamp> stamps, boolean inherited, boolean sameValues, boolean refused) implements Reply {
         public Stamped(List<Stamp> stamps, boolean inherited) {
-            this(stamps, inherited, !inherited);
+            this(stamps, inherited, !inherited, false);
         }
     }
 

@@ -95,6 +95,7 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeUpdate = () -> completedFuture(null);
     final AtomicInteger streamsVersion = new AtomicInteger(1);
     volatile long closedBeforeMs;
+    volatile long fullBeforeMs = Long.MIN_VALUE;
     volatile long clusterId = 0x1234_5678_9ABC_DEF1L;
     /** The routes to give in place of three equal partitions, any of which then takes any key. */
     volatile List<StreamRoute.Target> targets;
@@ -233,6 +234,10 @@ final class FakeGateway implements Gateway {
             }
             if (batch.longs(0)[row] > horizonMs && !saved.containsKey(identity)) {
                 verdicts.add(row, Verdict.FUTURE, "ahead");
+                continue;
+            }
+            if (batch.longs(0)[row] < fullBeforeMs && !saved.containsKey(identity)) {
+                verdicts.add(row, Verdict.OVER_RATE, "full");
                 continue;
             }
             if (onceFuture.remove(identity)) {

@@ -491,6 +491,35 @@ class MqttSessionsTest {
     }
 
     @Test
+    void aMessageThatWasKeptDoesNotCountWhenItIsSentAgain() throws IOException {
+        gateway.fullBeforeMs = 15_000;
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> room = new CompletableFuture<>();
+        gateway.kept.hasRoom = _ -> {
+            asked.complete(null);
+            return room;
+        };
+        version = MqttVersion.MQTT_3_1_1;
+        connect(false);
+        publish(1, "meter", "1,1");
+        asked.join();
+        hangUp();
+        room.complete(true);
+        gateway.horizonMs = 30_000;
+        gateway.closedBeforeMs = 15_000;
+
+        connect(false);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        // Its rejection.
+        expect(MqttMessageType.PUBLISH);
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.saved).isEmpty();
+        release();
+        resend("1,1");
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
     void aRefusalAtQos0IsKeptThoughAnAttemptFailed() throws Exception {
         connect(true);
         client.subscribe("rejections/plug");

@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.FileSizes;
+import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
@@ -79,6 +80,12 @@ class SessionGroupsTest {
             cluster.awaitServing();
             publishThrough(node);
         }
+        restartAll();
+        publishThrough(0);
+        cluster.simulation().requireNoHalt();
+    }
+
+    private void restartAll() {
         for (int node = 0; node < cluster.size(); node++) {
             cluster.machine(node).kill();
         }
@@ -86,8 +93,37 @@ class SessionGroupsTest {
             cluster.restart(node);
         }
         cluster.awaitServing();
-        publishThrough(0);
-        cluster.simulation().requireNoHalt();
+    }
+
+    /** No node can tell whether its disk has gone back to before a release. */
+    @Test
+    void afterAllRestartAnIdThatIsSoonReusedNeedsItsDupFlag() {
+        for (int packetId : List.of(1, 2, 40_000)) {
+            assertThat(isTakenForAResend(packetId, false)).isFalse();
+        }
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+            cluster.simulation().runFor(3_000);
+            cluster.restart(node);
+            cluster.awaitServing();
+            assertThat(isTakenForAResend(1, false)).isTrue();
+        }
+        restartAll();
+
+        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(isTakenForAResend(1, false)).isTrue();
+        assertThat(isTakenForAResend(2, true)).isTrue();
+        assertThat(isTakenForAResend(40_000, false)).isTrue();
+    }
+
+    private boolean isTakenForAResend(int packetId, boolean repeated) {
+        Connection connection = new Connection(0, ++connections, 3_600_000);
+        long turn = ((Opened) take(0, 0, new Open(connection, true))).turn();
+        Packet packet = new Packet(packetId, 1, 42, repeated);
+        Bind bind = new Bind(packet, new Wish(7, rows(1), List.of(5), 0), false);
+        Reply reply = take(0, 0, new InSession(new Caller(connection, turn, 1), bind));
+        take(0, 0, new InSession(new Caller(connection, turn, 2), new Answer(packet, true, true)));
+        return Status.SETTLED.equals(reply);
     }
 
     @Test

@@ -55,6 +55,12 @@ final class Binding {
     /** Whether the client has since been told that there is no session, or has released it with another token. */
     boolean orphaned;
 
+    /** Whether its times are final, since it may have been kept as refused. */
+    boolean refused;
+
+    /** Whether the group may have gone back since it was carried, and so have forgotten its release. */
+    boolean mayBeReleased;
+
     /** No row has two. */
     private List<Stamp> stamps = List.of();
 
@@ -80,6 +86,7 @@ final class Binding {
         received = mayHaveBeenReceived();
         answered = Answered.NOTHING;
         orphaned = false;
+        mayBeReleased = false;
     }
 
     List<Stamp> stampsIn(long streamId) {
@@ -154,6 +161,7 @@ final class Binding {
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
         Doubt.CODEC.list().write(out.putString(keptFor).putSigned(turn), doubts);
+        out.putBoolean(refused).putBoolean(mayBeReleased);
     }
 
     Binding copy() {
@@ -179,6 +187,8 @@ final class Binding {
         binding.doubts = format == Format.FIRST
                 ? List.of()
                 : List.copyOf(Doubt.CODEC.list().read(in));
+        binding.refused = format.addedFlag(in);
+        binding.mayBeReleased = format.addedFlag(in);
         return binding;
     }
 }

@@ -43,6 +43,9 @@ final class Session {
      */
     private static final long FRESH_MS = 10_000;
 
+    /** The highest id of a client that takes the lowest free one, and keeps to the Receive Maximum. */
+    private static final int LAST_SOON_REUSED_ID = 32;
+
     enum Match {
         NEW,
         SAME,
@@ -135,8 +138,9 @@ final class Session {
         boolean sameConnection = binding.nonce == connection.nonce();
         // Some clients set no DUP flag. At QoS 2 the id is enough in a resumed session, and until its PUBREL.
         boolean unreleased = rules != Format.FIRST && binding.answered == Answered.HOLDING_THE_ID;
-        boolean mayBeResend =
-                packet.repeated() || (!packet.qos1() && (sameConnection ? unreleased : !binding.orphaned));
+        // Against a lost release, only the flag can tell. See journal/sessions-that-went-back.md.
+        boolean needsFlag = packet.qos1() || (binding.mayBeReleased && packet.id() <= LAST_SOON_REUSED_ID);
+        boolean mayBeResend = packet.repeated() || (!needsFlag && (sameConnection ? unreleased : !binding.orphaned));
         if (!mayBeResend || binding.digest != packet.digest()) {
             return Match.NEW;
         } else if (binding.answered != Answered.FREEING_THE_ID) {
@@ -194,6 +198,20 @@ final class Session {
             binding.doubts = answer.success() ? List.of() : binding.doubts;
             bytes += binding.bytes();
         }
+    }
+
+    void refuse(Packet packet) {
+        Binding binding = bindings.get(packet.id());
+        if (binding != null && binding.isCarriedBy(connection, packet)) {
+            bytes -= binding.bytes();
+            binding.refused = true;
+            binding.doubts = List.of();
+            bytes += binding.bytes();
+        }
+    }
+
+    void noteStepsMayBeLost() {
+        bindings.values().forEach(binding -> binding.mayBeReleased = true);
     }
 
     void listDoubts(List<Inquests.Case> cases) {

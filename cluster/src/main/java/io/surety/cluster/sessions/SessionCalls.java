@@ -14,6 +14,7 @@ import io.surety.api.MqttSessions.Kept;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Retire;
@@ -174,15 +175,17 @@ final class SessionCalls {
             case Close close ->
                 out.putByte(3).putVarint(close.answeredThroughNumber()).putSigned(close.expiryMs());
             case Touch touch -> out.putByte(4).putByte(touch.subscriptions());
+            case Refuse refuse -> writePacket(out.putByte(5), refuse.packet());
         }
     }
 
     private static Action readAction(ByteReader in, Format format) {
-        return switch (in.getCount(4)) {
+        return switch (in.getCount(5)) {
             case 0 -> new Bind(readPacket(in, format), readWish(in, format), in.getBoolean(), format.addedBytes(in));
             case 1 -> new Answer(readPacket(in, format), in.getBoolean(), in.getBoolean(), format.addedText(in));
             case 2 -> new Release(PACKET_ID.read(in), in.getVarint());
             case 3 -> new Close(in.getVarint(), format.added(in, Close.SAME_EXPIRY));
+            case 5 -> new Refuse(readPacket(in, format));
             default -> new Touch(in.getByte());
         };
     }
@@ -200,7 +203,9 @@ final class SessionCalls {
             }
             case Stamped stamped -> {
                 STAMPS.write(out.putByte(1), stamped.stamps());
-                out.putBoolean(stamped.inherited()).putBoolean(stamped.sameValues());
+                out.putBoolean(stamped.inherited())
+                        .putBoolean(stamped.sameValues())
+                        .putBoolean(stamped.refused());
             }
             case Kept kept -> out.putByte(3).putString(kept.reason());
             case Status status -> out.putByte(2).putVarint(status.ordinal());
@@ -210,7 +215,7 @@ final class SessionCalls {
     private static Reply readReply(ByteReader in) {
         return switch (in.getCount(3)) {
             case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
-            case 1 -> new Stamped(STAMPS.read(in), in.getBoolean(), in.getBoolean());
+            case 1 -> new Stamped(STAMPS.read(in), in.getBoolean(), in.getBoolean(), in.getBoolean());
             case 3 -> new Kept(in.getString());
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };

@@ -14,6 +14,7 @@ import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Retire;
@@ -50,6 +51,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
 
     private long sweptAtMs;
     private long lastTurn;
+    private long era;
     private long bytes;
 
     /** Of the command that is being applied. */
@@ -60,10 +62,16 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     public static byte[] command(long clusterTimeMs, long maxBytes, List<Step> steps) {
+        return command(clusterTimeMs, maxBytes, 0, steps);
+    }
+
+    /** @param era changes whenever the group may have gone back to an earlier state */
+    static byte[] command(long clusterTimeMs, long maxBytes, long era, List<Step> steps) {
         ByteWriter out = new ByteWriter()
                 .putByte(Format.CURRENT.version)
                 .putSigned(clusterTimeMs)
-                .putVarint(maxBytes);
+                .putVarint(maxBytes)
+                .putSigned(era);
         SessionCalls.STEPS.write(out, steps);
         return out.finish();
     }
@@ -79,6 +87,11 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         rules = Format.read(in);
         long nowMs = in.getSigned();
         long maxBytes = in.getVarint();
+        long nextEra = rules.added(in, era);
+        if (nextEra != era) {
+            era = nextEra;
+            sessions.all().forEach(Session::noteStepsMayBeLost);
+        }
         List<Step> steps = SessionCalls.steps(rules).read(in);
         ageMs += Math.clamp(nowMs - clockMs, 0, 2 * SWEEP_PERIOD_MS);
         clockMs = nowMs;
@@ -253,6 +266,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             case Bind bind -> {
                 return bind(session, bind, maxBytes);
             }
+            case Refuse refuse -> session.refuse(refuse.packet());
             case Answer answer -> session.answer(answer);
             case Release release -> session.release(release, sessions.ofClient(connection.client()));
             case Close close -> {
@@ -303,7 +317,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
                 binding,
                 added == null ? null : new Doubt(added, inherited ? new byte[0] : bind.readings()),
                 ageMs);
-        return new Stamped(binding.stampsIn(wish.streamId()), inherited, !inherited || binding.wasReadAs(bind));
+        return new Stamped(
+                binding.stampsIn(wish.streamId()), inherited, !inherited || binding.wasReadAs(bind), binding.refused);
     }
 
     /** Only the first attempt can tell that another reading has a row's time. A resend would take that one for its own. */
@@ -330,8 +345,11 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     @Override
     public CompletableFuture<byte[]> snapshot() {
         ByteWriter out = new ByteWriter().putByte(Format.CURRENT.version);
-        stamps.write(
-                out.putSigned(clockMs).putSigned(ageMs).putSigned(sweptAtMs).putVarint(lastTurn));
+        stamps.write(out.putSigned(clockMs)
+                .putSigned(ageMs)
+                .putSigned(sweptAtMs)
+                .putVarint(lastTurn)
+                .putSigned(era));
         sessions(Format.CURRENT).write(out, List.copyOf(sessions.all()));
         return CompletableFuture.completedFuture(out.finish());
     }
@@ -344,6 +362,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         ageMs = in.getSigned();
         sweptAtMs = in.getSigned();
         lastTurn = in.getVarint();
+        era = format.added(in, 0);
         stamps.read(in);
         sessions.all().clear();
         sessions(format).read(in).forEach(sessions::add);

@@ -8,6 +8,8 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.SideHost;
 import io.surety.consensus.Group;
 import io.surety.control.ControlCalls;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Resumption;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.load.DiskWatch;
@@ -25,6 +27,7 @@ public final class SessionsHost extends SideHost {
     private static final long INQUEST_PERIOD_MS = 3_000;
     private static final long NOTICE_PERIOD_MS = 600_000;
 
+    private final ControlView control;
     private final HeapBudget heap;
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
@@ -36,6 +39,7 @@ public final class SessionsHost extends SideHost {
     public SessionsHost(
             NodeServices services, SideGroup entry, List<SideGroup> all, boolean brandNew, Inquests inquests) {
         super(services, entry);
+        control = services.control();
         heap = links.platform().heap();
         machine = new SessionMachine(all.indexOf(entry), all.size());
         group = open(machine, brandNew);
@@ -46,7 +50,7 @@ public final class SessionsHost extends SideHost {
             }
             return propose(requireClusterTimeMs(), steps).thenApply(replies -> {
                 if (replies.contains(Status.FULL)) {
-                    sayFull(services.control(), entry);
+                    sayFull(entry);
                 }
                 return replies;
             });
@@ -55,7 +59,7 @@ public final class SessionsHost extends SideHost {
         repeatUntilDeleted(INQUEST_PERIOD_MS, () -> settleDoubts(inquests));
     }
 
-    private void sayFull(ControlView control, SideGroup entry) {
+    private void sayFull(SideGroup entry) {
         long nowMs = links.platform().clock().monotonicMs();
         if (nowMs >= nextNoticeMs) {
             nextNoticeMs = nowMs + NOTICE_PERIOD_MS;
@@ -81,7 +85,10 @@ public final class SessionsHost extends SideHost {
     /** There is a group for each node at most, so a node hosts about as many as each has replicas. */
     private CompletableFuture<List<Reply>> propose(long clusterTimeMs, List<Step> steps) {
         long maxBytes = heap.limitBytes() / HEAP_PARTS / placement().replicas().size();
-        return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, steps));
+        // A start of all nodes may be from copies, and a removal may give up what only those nodes held.
+        ClusterMap map = control.map();
+        long era = Resumption.lastOf(map).number() + map.removed().size();
+        return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, era, steps));
     }
 
     private void upkeep() {

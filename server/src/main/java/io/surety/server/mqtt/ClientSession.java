@@ -13,6 +13,7 @@ import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Retire;
@@ -200,6 +201,12 @@ final class ClientSession {
             ready = open(false);
         }
         return whenReady(() -> act(bind));
+    }
+
+    /** Completes once no resend can save a row that this send had refused. */
+    CompletableFuture<Reply> makeRefusalFinal(Publication publication) {
+        Packet packet = publication.entered();
+        return packet == null ? done() : insist(Visit.PATIENCE, () -> act(new Refuse(packet)));
     }
 
     /** Completes once the answer may be sent. */

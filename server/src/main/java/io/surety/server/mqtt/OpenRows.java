@@ -51,6 +51,9 @@ final class OpenRows {
     /** Whether it would have saved these very values, so that a conflict is with another's reading. */
     private boolean sameValues = true;
 
+    /** Whether an earlier visit may have kept the message as refused. */
+    private boolean timesAreFinal;
+
     OpenRows(StreamsView.Stream stream, MessageRows rows) {
         this.stream = stream;
         open = rows.chunk();
@@ -157,6 +160,7 @@ final class OpenRows {
     private void noteEarlierSends(Stamped times) {
         leftInDoubt = times.inherited();
         sameValues = times.sameValues();
+        timesAreFinal = times.refused();
         times.stamps().stream().filter(Stamp::saved).forEach(stamp -> knownSaved.or(stamp.rows()));
     }
 
@@ -199,7 +203,9 @@ final class OpenRows {
             for (int row = run.first(); row <= run.last(); row++) {
                 if (knownSaved.get(messageRows[row])) {
                     settled.add(messageRows[row], Verdict.DUPLICATE, "");
-                } else if ((missedItsSecond(run) || takenByOthers.get(row)) && needTime.get(messageRows[row])) {
+                } else if (!timesAreFinal
+                        && (missedItsSecond(run) || takenByOthers.get(row))
+                        && needTime.get(messageRows[row])) {
                     missed.set(row);
                 } else {
                     settled.add(messageRows[row], run.verdict(), run.detail());

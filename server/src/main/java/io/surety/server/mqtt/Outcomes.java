@@ -43,7 +43,7 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
     /** Fails if the client must send it again. */
     CompletableFuture<Outcome> of(
             Visit visit, MqttQoS qos, MemoryBudget.Lease lease, Parcel.@Nullable Attempt attempt) {
-        return save(visit, lease, attempt).thenCompose(refusals -> keep(visit.publication(), qos, refusals));
+        return save(visit, lease, attempt).thenCompose(refusals -> keep(visit, qos, refusals));
     }
 
     private CompletableFuture<List<Refusal>> save(
@@ -95,7 +95,8 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
                 visit.loop());
     }
 
-    private CompletableFuture<Outcome> keep(Publication publication, MqttQoS qos, List<Refusal> refusals) {
+    private CompletableFuture<Outcome> keep(Visit visit, MqttQoS qos, List<Refusal> refusals) {
+        Publication publication = visit.publication();
         Message message = publication.message;
         boolean acknowledged = qos != MqttQoS.AT_MOST_ONCE;
         // An error in a PUBREC frees the id. If that were lost, the rows that are saved would count again.
@@ -108,9 +109,11 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
         }
         // Only the start of a huge message can be kept, so its sender must not let go of it.
         boolean owed = acknowledged && message.payloadBytes() == message.payload().length;
-        CompletableFuture<Void> kept = CompletableFuture.allOf(refusals.stream()
-                .map(refusal -> keep(message, refusal, owed ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
-                .toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<Void> kept = visit.session()
+                .makeRefusalFinal(publication)
+                .thenCompose(_ -> CompletableFuture.allOf(refusals.stream()
+                        .map(refusal -> keep(message, refusal, owed ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
+                        .toArray(CompletableFuture<?>[]::new)));
         if (!owed) {
             return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
         }
