@@ -23,3 +23,13 @@ But a thread that is blocked on a socket counts as runnable, and an independent 
 **Cost.** A program whose callbacks wait for its sender loses a second for each `maxPendingBytes` that they fall behind. Callbacks of over a second each still have no bound.
 
 **Tests.** In `OutboxTest`, from `aSendWaitsForCallbacksThatAreFarBehind` on. That one used to demand a wait of 30 s for a single spinning callback, which is the deadlock above. It now has 300 slow ones.
+
+## Callbacks of over a second
+
+**Cause.** Once a callback had run for a second, everything was written off until it ended, and the next one began that again.
+
+**Fix.** What is written off reaches only one `maxPendingBytes` past the callbacks for each second that one has run. Callbacks of d seconds so leave a backlog of d + 1 times the bound, however many there are. One that waits for its sender still lets it go on.
+
+**Cost.** That sender gets one bound's worth a second, where it had no limit. So that a small bound does not make it crawl, that is at least 32 MiB. If its callbacks move on in between and never catch up, each wait is a second longer than the last. A callback that never returns has no bound, for the reason above.
+
+**Test.** `SendRoomTest.callbacksOfTwoSecondsEachLeaveABoundedBacklog` failed before.

@@ -9,6 +9,9 @@ final class SendRoom {
     private static final long YIELD_NS = Duration.ofSeconds(1).toNanos();
     private static final long LOOK_MS = 50;
 
+    /** Each second. With a small bound, a sender that a callback waits for would otherwise crawl. */
+    private static final long LEAST_WRITE_OFF_BYTES = 32 << 20;
+
     /** A send's place in the queue. */
     final class Turn {
         private final long bytes;
@@ -108,16 +111,16 @@ final class SendRoom {
     }
 
     /**
-     * A stuck callback may be waiting for a sender, so all that is queued behind it stops counting for good. If it counted
-     * again once they moved, a program whose callbacks need a lock that its sender holds would make one send a second.
+     * A stuck callback may be waiting for a sender, so with each second of it, more of what is queued behind it stops counting
+     * for good. If that counted again once they moved, a program whose callbacks need a lock that its sender holds would make
+     * one send a second.
      */
     private long bytesAwaitingCallbacks() {
         if (answeredBytes == calledBackBytes || queue.stream().anyMatch(turn -> turn.fromCallback)) {
             return 0;
         }
-        if (callbacks.areStuck()) {
-            writtenOffBytes = answeredBytes;
-        }
+        long allowedBytes = callbacks.stuckSeconds() * Math.clamp(maxBytes, LEAST_WRITE_OFF_BYTES, Integer.MAX_VALUE);
+        writtenOffBytes = Math.clamp(calledBackBytes + allowedBytes, writtenOffBytes, answeredBytes);
         return answeredBytes - Math.max(calledBackBytes, writtenOffBytes);
     }
 }

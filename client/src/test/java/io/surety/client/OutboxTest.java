@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class OutboxTest {
-    private static final StreamSchema SCHEMA = new StreamSchema(
+    static final StreamSchema SCHEMA = new StreamSchema(
             List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("plug", ColumnType.BIGINT)),
             0,
             List.of(1),
