@@ -3,6 +3,7 @@ package io.surety.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ExpiredTicket;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -214,7 +215,7 @@ public final class ClusterApi {
                 return call(path, request.setHeader("Surety-Ticket", ticket()));
             } catch (SuretyException e) {
                 if (e.code() != ErrorCode.STALE_TICKET) {
-                    throw e;
+                    throw ExpiredTicket.caused(e) ? ExpiredTicket.unavailable() : e;
                 }
                 if (attempt > 0 && System.nanoTime() - deadlineNs >= 0) {
                     throw SuretyException.unavailable(e.detail());

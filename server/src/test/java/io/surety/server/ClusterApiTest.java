@@ -9,6 +9,7 @@ import io.surety.api.Ticket;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ExpiredTicket;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,6 +64,31 @@ class ClusterApiTest {
         api.apply(MANIFEST, false);
 
         assertThat(tickets).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anExpiredTicketIsNeitherSentAgainNorRenewed() throws IOException, InterruptedException {
+        cluster.gateways.forEach(gateway -> gateway.beforeChange = ticket -> {
+            tickets.add(ticket);
+            return failedFuture(ExpiredTicket.unavailable());
+        });
+        HttpRequest.Builder delete = HttpRequest.newBuilder(
+                        URI.create(cluster.urls().getFirst() + "/v1/streams/readings"))
+                .DELETE();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(http.send(delete.build(), HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(503);
+            delete.header("Surety-Ticket", "1.a");
+            assertThat(http.send(delete.build(), HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(409);
+        }
+        tickets.clear();
+
+        assertThatThrownBy(() -> api.deleteStream("readings"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(tickets).hasSize(1);
     }
 
     @Test

@@ -3,7 +3,7 @@ package io.surety.control.catalog;
 import io.surety.api.Applied;
 import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
-import io.surety.protocol.SuretyException;
+import io.surety.protocol.ExpiredTicket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,7 @@ public record CatalogHistory(
 
     private void requireAllAfter(long since) {
         if (since < forgottenThrough) {
-            throw SuretyException.unavailable("too many other changes were made while this one was on its way");
+            throw ExpiredTicket.unavailable();
         }
     }
 

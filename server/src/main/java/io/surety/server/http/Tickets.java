@@ -4,9 +4,11 @@ import io.surety.api.Gateway;
 import io.surety.api.StreamsView;
 import io.surety.api.Ticket;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ExpiredTicket;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Digest;
+import io.surety.server.request.Failures;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,9 @@ record Tickets(Gateway gateway) {
         // A ticket that is used again for another call must not be answered with the first one's receipt.
         String call = request.head().method() + " " + request.head().uri() + " " + body;
         long id = ByteBuffer.wrap(Digest.of(List.of(brought, call))).getLong();
-        return change.apply(new Ticket(id, brought.madeAfter()));
+        return change.apply(new Ticket(id, brought.madeAfter())).exceptionally(thrown -> {
+            SuretyException failure = Failures.explain(thrown);
+            throw ExpiredTicket.caused(failure) ? ExpiredTicket.conflict() : failure;
+        });
     }
 }
