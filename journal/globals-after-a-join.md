@@ -12,6 +12,7 @@ An independent test of SQL and the dataflow compared homes with the fleet's medi
 A task that 0.3.0 stored keeps its plan, and so its empty `globals`, until it is added again.
 
 **Still open.** An aggregate of aggregated rows, such as the mean of the homes' medians, is known only to readers of those rows, so it is still left out. `NamesTest` marks it, and a global `COUNT(DISTINCT)` over readings, which an independent test of this fix found missing. That is counted from rows too, as is any global that value counts cannot answer. The root would have to read all of an inner task's rows, which was not tried.
-An unread global whose argument divides by zero fails a query that has a further join, as it did in 0.3.0: an inner task gives all its aggregates, since it is planned before its reader. `JoinedGlobalsTest` marks it.
+A summary at the reader over the joined rows was considered and not built. It would be null whenever no row gets through the join, and the task's rows could no longer be shared out.
+An unread global that divides by zero [no longer fails such a query](unread-aggregates-of-joins.md).
 
 **Test.** `JoinedGlobalsTest` compares with the query that has no further join, through restarts, and with no rows.

@@ -37,8 +37,8 @@ The dry run assumes 1.6 bytes a reading, and these came to 2.3 and 1.8. The time
 - Key ids are not reused above the floor, so a fleet that churns needs heap for every key of the retained time.
 - Nothing shortens `retain` when a disk fills.
 
-## A shared step still skips its history (B86, J63)
+## A shared step skipped its history
 
 An independent test of query graphs added a second task that shared a shuffle with a running one, and got one result of 30. The derived stream keeps only what its tasks need.
 
-**Not built.** Giving it its source's `retain` is one argument in `StreamDefinition.following`. But every join under `retain: 24h` would then keep a second day of rows, and a day of derived keys on the heap, so clusters that fit today would stop fitting. The new task needs a vertex and a stream of its own where the shared ones begin too late. Their names are digests of their content, so that needs a second kind of name. `RetainedGraphsTest` has the marked test.
+**Not built.** Giving it its source's `retain` is one argument in `StreamDefinition.following`. But every join under `retain: 24h` would then keep a second day of rows, and a day of derived keys on the heap, so clusters that fit today would stop fitting. The new task needs a vertex and a stream of its own where the shared ones begin too late. Their names are digests of their content, so that needs a second kind of name. That was [built later](shared-steps-and-history.md).

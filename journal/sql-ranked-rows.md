@@ -16,4 +16,9 @@
 
 **Test.** 23 more shapes in `ExpiredResultsTest`, with counts from PostgreSQL.
 
-**Still open.** A joined row that a value picks, as in `load = (SELECT max(load) ...)`, is taken for any retained row. The plan does not tell it from a filter that most rows pass. `ExpiredResultsTest` marks it.
+**Three more shapes.** An independent test of the clients got 11 for 60 from a moving sum whose `RANGE` went back past what is retained, from a `CASE` on the time in `GROUP BY`, and from one in a subquery under a sum.
+`PlanFilters` now looks at frames and groups, and follows an aggregate's columns down. A `CASE` that is only listed still asks for nothing. The first attempt took the check for a divisor of 0 for such a `CASE`, and refused `sum(load / extract(epoch from window_end))`.
+So groups such as "last day" and "older" are now refused if less than a day is kept.
+
+**Still open.** That test also joined a task to one that keeps more, with no start. Refusing that would refuse every unbounded join of two such tasks, which 0.3.0 answers with the times that both have. A frame of `ROWS`, and `lag`, stop at the oldest retained row.
+A joined row that a value picks, as in `load = (SELECT max(load) ...)`, is taken for any retained row. The plan does not tell it from a filter that most rows pass. `ExpiredResultsTest` marks both joins and the frame.

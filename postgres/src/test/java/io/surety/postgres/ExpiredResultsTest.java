@@ -61,6 +61,9 @@ class ExpiredResultsTest extends Fixture {
             from generate_series(THEN, THEN + AGO, interval '1 s') g(t) left join loads on window_end = t | 60
             from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home) where window_end > t - AGO | 50
             from (values (THEN), (THEN + AGO)) v(t) join loads on window_end = t | 20
+            * 0 + max(s) from (select window_end, count(*) over (order by window_end range AGO preceding) as s from loads) a where window_end = (select max(window_end) from loads) | 60
+            from loads group by case when window_end > THEN then 1 else 2 end order by 1 limit 1 | 50
+            * 0 + sum(v) from (select case when window_end > THEN then 1 end as v from loads) a | 50
             from loads join (select home, window_end as t, rank() over (order by window_end desc) as r from loads) n using (home) where r = 1 and window_end > t - AGO | 50
             from loads join (select home, window_end as t, row_number() over (partition by home order by window_end desc) as r from loads) n using (home) where r = 1 and t < '2100-01-01' and window_end > t - AGO | 50
             from loads l join (select *, row_number() over (partition by home order by load desc) as "R" from loads) n on "R" <= 2 and l.home = n.home and l.window_end = n.window_end - AGO | 20
@@ -106,6 +109,23 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
+    @ExpectedToFail(value = "with no start, a join is of what both tasks retain", withExceptions = AssertionError.class)
+    void anotherTasksTimesMustBeRetained() {
+        results.tables.add(FakeResults.KEPT);
+        refused(
+                "select count(*) from kept k join loads l on l.window_end = date_trunc('second', k.seen) where k.load = 0.010",
+                "72000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a number of rows does not tell a time", withExceptions = AssertionError.class)
+    void aFrameOfRowsMustBeRetained() {
+        refused("""
+                select s from (select window_end, sum(load) over (order by window_end rows 95 preceding) as s from loads where home = 1) a
+                where window_end = (select max(window_end) from loads)""", "72000");
+    }
+
+    @Test
     void aTimeCanBeComparedAsASubquerysText() throws SQLException {
         assertThat(ask("select count(*) from loads where window_end::text = (select max(window_end)::text from loads)"))
                 .containsExactly("10");
@@ -147,6 +167,7 @@ class ExpiredResultsTest extends Fixture {
             from loads where window_end::text like '%:30+%' | 20
             from loads where window_end - date_trunc('minute', window_end) < AGO | 50
             from (select window_end - lag(window_end) over (order by window_end) as gap from loads) t where gap > AGO | 0
+            * 0 + count(x) from (select load / extract(epoch from window_end) as x from loads) t | 900
             from loads l join (select *, rank() over (partition by window_end order by load) as r from loads) n on r = 1 and l.window_end = n.window_end - AGO | 850
             from loads l join (select *, rank() over (order by window_end desc) as r from loads) n on r > 1 and l.home = n.home and l.window_end = n.window_end - AGO | 840
             from loads where not ((window_end, home) in ((THEN, 1), (THEN, 2))) | 898

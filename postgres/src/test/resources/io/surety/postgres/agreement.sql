@@ -225,3 +225,21 @@ select (1,2) in ((1,null),(1,2)), (1,2) in ((1,null),(2,2)), (1,2) not in ((2,nu
 select count(*) from loads group by home having (home, max(share)) not in ((0,1),(2,0.5))
 select count(*) from loads where (home, share) in (('1','0.5'),('0','0.5'))
 select count(*) from loads where (window_end, home) in (('2027-01-15 08:01:00Z', '1'))
+select round(avg(home) * 2, 1) || ' W' = '9.0 W', round(100.0 * count(*) / 4, 2) || '%' = '22500.00%', round(-avg(home) / 1000, 1)::text = '0.0' from loads
+select length(r || ''), length(concat(n)) from (select round(avg(home) * 2, 2) as r, round(avg(home) filter (where false), 1) as n from loads) t
+select length(sum(home) || ''), greatest(sum(load), 0.25 * max(load)) from loads
+select length(concat_ws(':', max(home), round(count(*)))), length(array_to_string(array_agg(round(home)), ',')) from loads
+select load::numeric(38,1), count(*) from loads group by 1 order by 1
+select (load::numeric * load)::numeric, count(*) from loads where load < 0.02 group by 1 order by 1
+select count(*) from loads l join (select round(share) r from loads group by 1) b on round(l.share) = b.r
+select count(*) from (select round(share) r from loads group by 1) b join loads l on b.r = round(l.share)
+select count(b.r) from loads l left join (select round(share) r from loads group by 1) b on round(l.share) = b.r or l.home < b.r
+select count(*) from loads l join (select 0 r) b on round(l.share) + b.r = 0
+select count(*) from loads where round(share) in (select round(share) from loads)
+select count(*) from loads a where exists (select 1 from loads b where round(b.share) = round(a.share))
+select (select round(a.share)), (select (select round(a.share))) from loads a where load = 1.01
+select a.*, round(share) from (select home, share from loads) a group by 1, 2, 3 order by 1
+select a.*, (share * 2)::text = '1', (share * 2)::text from (select home, share from loads) a group by 1, 2, 3, 4 order by 1
+select count(*) over w, sum(home) over w from loads where load % 1 = 0.01 window w as (partition by round(share * home)) order by home
+select nullif(home, 0) * 2.5::float8, coalesce(share * 2, 0) * 3, (home * 2)::bigint * share, (home / 2)::bigint / share, cast(home - 1 as bigint) - share from loads where load = 3.01
+select length(sum(home) over () || ''), sum(sum(home)) over (), coalesce(sum(sum(load)) over (), 0.25 * max(load)) from loads group by home having sum(home) > 0 order by sum(load)

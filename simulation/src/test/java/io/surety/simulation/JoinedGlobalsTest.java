@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A further join leaves a result's globals as they were. */
 class JoinedGlobalsTest {
@@ -42,15 +40,18 @@ class JoinedGlobalsTest {
                 .anyMatch(line -> !line.contains("null"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an inner task gives all its aggregates, read or not",
-            withExceptions = AssertionError.class)
-    void anUnreadGlobalThatDividesByZeroFailsNothing() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                FLEET + TABLE,
+                TABLE + FLEET,
+                FLEET + " JOIN loads AS k ON k.window_end = l.window_end AND k.home = l.home WHERE l.own > m"
+            })
+    void anUnreadGlobalThatDividesByZeroFailsNothing(String joins) {
         grid.declare("partitions: 3");
         String failing = QUERY.replace("COUNT(*)", "SUM(100 / plug)");
         add("plain", failing + FLEET);
-        add("joined", failing + FLEET + TABLE);
+        add("joined", failing + joins);
         grid.goLive();
         grid.run(20);
 

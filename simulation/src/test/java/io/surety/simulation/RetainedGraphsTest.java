@@ -6,7 +6,6 @@ import io.surety.api.Gateway;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Under {@code retain}, a new task that reads through vertices should start as early as one that does not. */
@@ -37,9 +36,6 @@ class RetainedGraphsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a derived stream does not follow its source's retain",
-            withExceptions = AssertionError.class)
     void aTaskThatSharesAStepSkipsNoHistory() {
         grid.declare("clock: manual, retain: 1h");
         add("first", query("plug", "MEDIAN(a)"));
@@ -48,6 +44,44 @@ class RetainedGraphsTest {
         grid.run(20);
 
         assertThat(add("second", query("plug", "COUNT(DISTINCT a)"))).isLessThanOrEqualTo(T + 60);
+    }
+
+    @Test
+    void aTaskThatSharesASideOfAJoinSkipsNoHistory() {
+        grid.declare("clock: manual, retain: 1h");
+        String join = " AS v FROM (%s) AS x JOIN (%s) AS y USING (window_end, home)"
+                .formatted(query("home, plug", "SUM(a)"), query("home", "SUM(a)"));
+        add("first", "SELECT y.v" + join);
+        add("plain", query("home", "SUM(a)"));
+        grid.simulation.await(node.advanceClock("readings", T * 1000));
+        grid.sendAt(T * 1000);
+        grid.run(2);
+        grid.simulation.await(node.advanceClock("readings", (T + 1_800) * 1000));
+        grid.run(20);
+
+        assertThat(add("second", "SELECT x.v" + join)).isLessThanOrEqualTo(T + 60);
+        grid.run(20);
+        assertThat(sumOf("second", T + 60)).isNotZero().isEqualTo(sumOf("plain", T + 60));
+    }
+
+    @Test
+    void aLongerWindowOverARunningJoinStartsAtOnce() {
+        grid.declare("clock: wall, retain: 1h");
+        String sql = """
+                WITH j AS (SELECT r.ts, r.a, h.feeder FROM readings AS r LEFT JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home) \
+                SELECT SUM(a) AS v FROM HOP(TABLE j, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '%s' SECOND) GROUP BY window_end, feeder""";
+        add("first", sql.formatted(10));
+        grid.goLive();
+        grid.run(200);
+
+        long first = add("longer", sql.formatted(180));
+
+        assertThat(first)
+                .isEqualTo(add(
+                        "plain",
+                        sql.formatted(180).replace("TABLE j", "TABLE readings").replace(", feeder", ", home")));
+        grid.run(20);
+        assertThat(sumOf("longer", first)).isNotZero().isEqualTo(sumOf("plain", first));
     }
 
     private long sumOf(String task, long end) {

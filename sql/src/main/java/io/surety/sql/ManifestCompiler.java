@@ -71,7 +71,8 @@ public final class ManifestCompiler {
     /** A {@link Replanner}. A stored task stays on its stream, so this shuffles nothing. */
     public static Replanner.Replanned replan(String sql, StreamDefinition stream) {
         try {
-            Names names = new ManifestCompiler(new Manifest(List.of(stream), List.of()), Entry.parse("{}")).new Names();
+            Names names =
+                    new ManifestCompiler(new Manifest(List.of(stream), List.of()), Entry.parse("{}")).new Names("");
             return new Replanner.Replanned(
                     PlannedQuery.inPlace(BoundQuery.of(sql, names), stream).plan(), false);
         } catch (Refusal refusal) {
@@ -119,7 +120,7 @@ public final class ManifestCompiler {
         }
         List<TaskDefinition> tasks =
                 root.get("tasks").entries().stream().map(this::planOnce).toList();
-        List<String> taskNames = new Names().taskNames();
+        List<String> taskNames = new Names("").taskNames();
         Manifest declared = new Manifest(
                 List.copyOf(streams),
                 tasks,
@@ -170,7 +171,7 @@ public final class ManifestCompiler {
             }
         }
         try {
-            PlannedQuery query = requireRoom(plan(sql));
+            PlannedQuery query = requireRoom(planWithHistory(sql, name));
             return new TaskDefinition(name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream());
         } catch (Refusal refusal) {
             throw new SuretyException(
@@ -179,16 +180,44 @@ public final class ManifestCompiler {
     }
 
     static PlannedQuery plan(String sql, Manifest current) {
-        return new ManifestCompiler(current, Entry.parse("{}")).plan(sql);
+        return new ManifestCompiler(current, Entry.parse("{}")).plan(sql, "");
     }
 
-    private PlannedQuery plan(String sql) {
-        return PlannedQuery.of(BoundQuery.of(sql, new Names()));
+    private PlannedQuery planWithHistory(String sql, String name) {
+        PlannedQuery sharing = plan(sql, "");
+        SharedHistory history = new SharedHistory(current, sharing, this::stream);
+        if (!history.exists()) {
+            return sharing;
+        }
+        PlannedQuery apart = plan(sql, "_of_" + name);
+        return history.isLostUnless(apart) ? apart : sharing;
+    }
+
+    /** @param suffix goes in the names of its steps. Tasks share the steps that have one name. */
+    private PlannedQuery plan(String sql, String suffix) {
+        Names names = new Names(suffix);
+        PlannedQuery query;
+        do {
+            plannedBytes -= names.innerBytes;
+            names.innerBytes = 0;
+            query = PlannedQuery.of(BoundQuery.of(sql, names), suffix);
+        } while (names.unread.findMoreIn(query));
+        return query;
     }
 
     static TaskDefinition innerTaskOf(PlannedQuery query) {
+        return innerTaskOf(query, "");
+    }
+
+    private static TaskDefinition innerTaskOf(PlannedQuery query, String suffix) {
         return new TaskDefinition(
-                Upstream.nameOf("part", query), "", INNER, 1_000, query.stream(), query.plan(), query.upstream());
+                Upstream.nameOf("part" + suffix, query),
+                "",
+                INNER,
+                1_000,
+                query.stream(),
+                query.plan(),
+                query.upstream());
     }
 
     /** Measures each plan as it is made, so that too many large ones are never held or sent. */
@@ -236,6 +265,14 @@ public final class ManifestCompiler {
 
     /** The running streams and tasks, and those of the manifest. */
     private final class Names implements Catalog {
+        private final UnreadColumns unread = new UnreadColumns();
+        private final String suffix;
+        private long innerBytes;
+
+        Names(String suffix) {
+            this.suffix = suffix;
+        }
+
         @Override
         public List<StreamDefinition> streams() {
             return readable.values().stream()
@@ -273,7 +310,11 @@ public final class ManifestCompiler {
 
         @Override
         public TaskDefinition innerTask(BoundQuery part) {
-            return innerTaskOf(requireRoom(PlannedQuery.of(part)));
+            long before = plannedBytes;
+            TaskDefinition inner = innerTaskOf(requireRoom(PlannedQuery.of(unread.blankedIn(part), suffix)), suffix);
+            innerBytes += plannedBytes - before;
+            unread.note(inner);
+            return inner;
         }
 
         @Override

@@ -55,6 +55,22 @@ class NamesTest {
         assertThat(plan(doubling(levels)).upstream().vertices()).hasSizeBetween(levels, 4 * levels);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            window_end, MAX(load) AS window_time | window_time_ window_end window_time
+            MAX(load) AS window_end, home AS window_end_ | window_end__ window_end_ window_end window_time
+            window_end, home | home window_end window_time
+            """)
+    void aTasksOwnColumnIsNotLostToATime(String columns, String seen) {
+        Manifest own = PEAKS.with(
+                declare("own", "SELECT " + columns + " FROM " + WINDOW + " AS w GROUP BY w.window_end, home", PEAKS));
+        Manifest copied = own.with(declare("copied", "SELECT * FROM own", own));
+
+        assertThat(ManifestCompiler.plan("SELECT * FROM copied", copied).plan().columns())
+                .extracting(column -> column.name())
+                .containsExactly(seen.split(" ", -1));
+    }
+
     @Test
     void joinsThatDoubleTooOftenAreRefused() {
         assertThatThrownBy(() -> plan(doubling(100))).hasMessageContaining("a query's plan may take");

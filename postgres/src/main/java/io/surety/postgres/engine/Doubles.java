@@ -66,7 +66,7 @@ final class Doubles {
             case "PROJECTION" -> of(terms.path(index), input);
             case "AGGREGATE_AND_GROUP_BY" ->
                 index < step.count("groups")
-                        ? ofGroup(step.node().path("groups").path(index), input)
+                        ? of(step.node().path("groups").path(index), input)
                         : of(terms.path(index - step.count("groups")), input);
             case "WINDOW" ->
                 index < input.width() ? ofColumn(input, index) : of(terms.path(index - input.width()), input);
@@ -75,15 +75,14 @@ final class Doubles {
             case "UNION", "EXCEPT", "INTERSECT" ->
                 met(IntStream.range(0, step.count("children")).mapToObj(side -> ofColumn(step.child(side), index)));
             case "MATERIALIZED_CTE" -> ofColumn(step.child(1), index);
+            case "DELIM_GET" ->
+                step.outerColumn(index)
+                        .map(outer -> of(outer.term(), outer.input()))
+                        .orElse(Kind.UNKNOWN);
             case "CTE_REF" ->
                 step.definition().map(query -> ofColumn(query, index)).orElse(Kind.UNKNOWN);
             default -> Kind.UNKNOWN;
         };
-    }
-
-    /** Under GROUP BY 1 a cast loses its place, but none is added there. */
-    private Kind ofGroup(JsonNode term, Operator input) {
-        return is(term, "expression_class", "BOUND_CAST") ? Kind.FLOAT : of(term, input);
     }
 
     private static Kind met(Stream<Kind> kinds) {

@@ -1,5 +1,6 @@
 package io.surety.postgres.engine;
 
+import io.surety.query.Json;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -85,6 +86,39 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
             }
         }
         return Optional.empty();
+    }
+
+    /** The step whose columns one of its own terms reads. */
+    Operator inputOf(JsonNode term) {
+        for (JsonNode condition : node.path("conditions")) {
+            for (int side = 0; side < 2; side++) {
+                if (Plans.holds(Plans.side(condition, side), term)) {
+                    return child(side);
+                }
+            }
+        }
+        if (!isJoin()) {
+            return child(0);
+        }
+        // Any other condition sees both sides, even where the join gives only one.
+        JsonNode pairs =
+                Json.MAPPER.createObjectNode().put("type", "CROSS_PRODUCT").set("children", node.path("children"));
+        return new Operator(pairs, this, newest, evidence);
+    }
+
+    /** A term, and the step whose columns it reads. */
+    record Read(JsonNode term, Operator input) {}
+
+    /** One of the columns that it takes, as part of a subquery, from the query around that. */
+    Optional<Read> outerColumn(int index) {
+        if (parent == null) {
+            return Optional.empty();
+        }
+        Operator giver = parent.child(parent.node.path("delim_flipped").asBoolean(false) ? 1 : 0);
+        return parent.type().equals("DELIM_JOIN") && !giver.node.equals(node)
+                ? Optional.of(new Read(
+                        parent.node.path("duplicate_eliminated_columns").path(index), giver))
+                : parent.outerColumn(index);
     }
 
     /** It, and all the steps that it reads. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -61,8 +63,15 @@ record PlanFilters(Operator input) {
                 case "FILTER" -> Box.both(used, filters.all(terms));
                 case "PROJECTION" -> used;
                 // Others need all rows, and yet the range that is asked of them must be retained.
+                case "WINDOW" -> asking(Box.either(filters.framing(terms, used), filters.aggregating(terms)));
                 default ->
-                    asking(Box.either(used, step.isJoin() ? filters.joining(step, side) : filters.aggregating(terms)));
+                    asking(Box.either(
+                            used,
+                            step.isJoin()
+                                    ? filters.joining(step, side)
+                                    : Box.either(
+                                            filters.aggregating(terms),
+                                            filters.aggregating(step.node().path("groups")))));
             };
             visit(step.child(side), passing, wanted);
         }
@@ -87,13 +96,37 @@ record PlanFilters(Operator input) {
         return boxes;
     }
 
-    /** An aggregate's FILTER, or a CASE in it, picks rows as a WHERE does. */
+    /** An aggregate's FILTER picks rows as a WHERE does. So does a CASE in what it reads or groups by. */
     private List<Box> aggregating(JsonNode calls) {
-        return Plans.within(calls)
-                .flatMap(term -> Stream.of("filter", "filter_expr", "when_expr").map(term::path))
+        Stream<List<Box>> own = Plans.within(calls)
+                .filter(term -> !Plans.onlyFails(term))
+                .flatMap(term -> Stream.concat(
+                        Stream.of("filter", "filter_expr").map(term::path),
+                        term.path("case_checks").valueStream().map(check -> check.path("when_expr"))))
                 .filter(JsonNode::isObject)
-                .flatMap(condition -> passing(condition).stream())
-                .toList();
+                .map(this::passing);
+        ArrayNode read = Json.MAPPER.createArrayNode();
+        Plans.within(calls)
+                .map(this::originOf)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(read::add);
+        return Box.either(
+                own.flatMap(List::stream).toList(),
+                read.isEmpty() || input.picking().isPresent() ? List.of() : below().aggregating(read));
+    }
+
+    /** The rows that are used, and those that their frames of time go back to. */
+    private List<Box> framing(JsonNode calls, List<Box> used) {
+        return Box.either(
+                used,
+                calls.valueStream()
+                        .map(call -> Times.Shifted.of(call.path("start_expr")))
+                        .filter(start -> isTime(start.term()))
+                        .flatMap(start -> used.stream()
+                                .filter(box -> box.from() != Box.ALL.from())
+                                .map(box -> box.later(start.seconds())))
+                        .toList());
     }
 
     /** The ranges that a comparison asks of one side's time, where the other side is no constant. */

@@ -18,6 +18,12 @@ final class Plans {
         return all.build();
     }
 
+    /** Whether that very node is within another, and not just an equal one. */
+    @SuppressWarnings("ReferenceEquality")
+    static boolean holds(JsonNode outer, JsonNode node) {
+        return within(outer).anyMatch(part -> part == node);
+    }
+
     private static void collect(JsonNode node, Stream.Builder<JsonNode> all) {
         all.accept(node);
         node.forEach(child -> collect(child, all));
@@ -78,6 +84,11 @@ final class Plans {
     /** Whether it is the check that a subquery has one row. */
     static boolean checksOneRow(JsonNode term) {
         return is(term.at("/case_checks/0/then_expr"), "name", "error");
+    }
+
+    /** Whether it is a CASE that picks nothing, but raises an error, as for a divisor of 0. */
+    static boolean onlyFails(JsonNode term) {
+        return is(uncast(term.at("/case_checks/0/then_expr")), "name", "error");
     }
 
     /** Of a CASE. */

@@ -8,6 +8,7 @@ import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -76,16 +77,21 @@ final class Repairs {
         String widened = "it + 0." + "0".repeat(places);
         if (places > 0) {
             // A plan does not say where its sums were written.
-            syntax.calls("sum").forEach(call -> repairs.put(call, widened));
+            Map<String, Boolean> ofDecimals = Plans.within(plan)
+                    .filter(term -> is(term, "name", "sum"))
+                    .collect(Collectors.toMap(
+                            Syntax::operandOf, sum -> Plans.typeOf(sum).equals("DECIMAL"), Boolean::logicalOr));
+            syntax.calls("sum").stream()
+                    .filter(call -> ofDecimals.getOrDefault(Syntax.operandOf(call), true))
+                    .forEach(call -> repairs.put(call, widened));
         }
         Doubles doubles = new Doubles(syntax);
         apply((term, step) -> {
-            // A join's terms read either side.
-            Function<JsonNode, Doubles.Kind> kinds =
-                    part -> step.isJoin() ? Doubles.Kind.UNKNOWN : doubles.of(part, step.child(0));
+            Function<JsonNode, Doubles.Kind> kinds = part -> doubles.of(part, step.inputOf(term));
+            Spelling spelling = new Spelling(syntax, step);
             return switch (text(term, "expression_class")) {
-                case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds);
-                case "BOUND_CAST" -> repairOfCast(term, kinds);
+                case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling);
+                case "BOUND_CAST" -> repairOfCast(term, kinds, spelling);
                 case "BOUND_CASE" -> Spelling.repairOfJoinedArray(term);
                 default -> null;
             };
@@ -104,12 +110,13 @@ final class Repairs {
         return Plans.pgType(Plans.typeOf(term)).name();
     }
 
-    private static @Nullable String repairOfCast(JsonNode cast, Function<JsonNode, Doubles.Kind> kinds) {
+    private static @Nullable String repairOfCast(
+            JsonNode cast, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling) {
         JsonNode given = cast.path("child");
         if (cast.path(Syntax.PLACE).equals(given.path(Syntax.PLACE))) {
             return null;
         } else if (Plans.typeOf(cast).equals("VARCHAR")) {
-            return Spelling.repairOfCast(cast);
+            return spelling.repairOfCast(cast);
         }
         return typeOf(cast).matches("INT\\d")
                         && typeOf(given).equals("FLOAT8")
@@ -170,9 +177,9 @@ final class Repairs {
         };
     }
 
-    private @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds) {
+    private static @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling) {
         if (Plans.typeOf(call).equals("VARCHAR")) {
-            return new Spelling(syntax).repairOf(call);
+            return spelling.repairOf(call);
         } else if (is(call, "name", "||") && Plans.typeOf(call).equals("LIST")) {
             return "array_cat(a, b)";
         }

@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Repairs the terms that make text or JSON of a value. Each repair is a template for {@link Syntax}, or null if none is needed. */
-record Spelling(Syntax syntax) {
-    static @Nullable String repairOfCast(JsonNode cast) {
+record Spelling(Syntax syntax, Operator step) {
+    @Nullable
+    String repairOfCast(JsonNode cast) {
         JsonNode from = Plans.fullTypeOf(cast.path("child"));
         JsonNode to = Plans.fullTypeOf(cast);
         // A cast alone spells a truth value out.
-        String spelled = is(to, "id", "VARCHAR") && !isJson(to) && !is(from, "id", "BOOLEAN") ? asText(from, "a") : "a";
+        String spelled = is(to, "id", "VARCHAR") && !isJson(to) && !is(from, "id", "BOOLEAN")
+                ? textOf(cast.path("child"), "a")
+                : "a";
         return spelled.equals("a") ? null : spelled;
     }
 
@@ -28,19 +31,19 @@ record Spelling(Syntax syntax) {
                 || !Plans.typeOf(call).equals("VARCHAR")) {
             return null;
         }
-        List<JsonNode> types = call.path("children")
+        List<JsonNode> terms = call.path("children")
                 .valueStream()
-                .map(part -> Plans.fullTypeOf(Plans.typeOf(part).equals("VARCHAR") ? syntax.asWritten(part) : part))
+                .map(part -> Plans.typeOf(part).equals("VARCHAR") ? syntax.asWritten(part) : part)
                 .toList();
         if (name.endsWith("json")) {
-            return "(" + asJson(types.getFirst(), "a") + ")::json";
+            return "(" + asJson(Plans.fullTypeOf(terms.getFirst()), "a") + ")::json";
         }
         List<String> given =
-                IntStream.range(0, types.size()).mapToObj(Syntax::argument).toList();
-        List<String> parts = IntStream.range(0, types.size())
-                .mapToObj(at -> name.equals("||") && is(types.get(at), "id", "BOOLEAN")
+                IntStream.range(0, terms.size()).mapToObj(Syntax::argument).toList();
+        List<String> parts = IntStream.range(0, terms.size())
+                .mapToObj(at -> name.equals("||") && Plans.typeOf(terms.get(at)).equals("BOOLEAN")
                         ? given.get(at)
-                        : asText(types.get(at), given.get(at)))
+                        : textOf(terms.get(at), given.get(at)))
                 .toList();
         if (parts.equals(given)) {
             return null;
@@ -55,6 +58,18 @@ record Spelling(Syntax syntax) {
         return is(joining, "name", "list_aggr") && !asText(item, "a").equals("a")
                 ? "array_to_string(" + each("a", asText(item, "pg_item")) + ", b)"
                 : null;
+    }
+
+    /** PostgreSQL rounds only a numeric to some places, and shows them all. */
+    private String textOf(JsonNode term, String value) {
+        JsonNode made = is(term, "type", "BOUND_REF")
+                ? new PlanFilters(step.inputOf(term))
+                        .definitionOf(term.path("index").asInt(0))
+                : term;
+        int places = Plans.valueOf(Plans.uncast(made.at("/children/1"))).asInt(0);
+        return text(made, "name").matches("round|trunc") && Plans.typeOf(made).equals("DOUBLE") && places > 0
+                ? "printf('%%.%sf', %s + 0)".formatted(Math.min(places, Literals.MAX_DIGITS), value)
+                : asText(Plans.fullTypeOf(term), value);
     }
 
     /** It leaves a value as it is if DuckDB would make the same text of it. */

@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -25,6 +28,8 @@ final class Syntax {
 
     private final JsonNode original;
     private final JsonNode tree;
+    /** A term that GROUP BY names by its number or alias gets that place, and DuckDB adds no cast there. */
+    private final Set<JsonNode> groupPlaces;
 
     Syntax(String sql, Sandbox sandbox) throws SQLException {
         this.sandbox = sandbox;
@@ -32,12 +37,18 @@ final class Syntax {
         bytes = new String(sql.getBytes(UTF_8), ISO_8859_1);
         original = sandbox.syntax(sql);
         tree = original.deepCopy();
+        groupPlaces = Plans.within(original)
+                .flatMap(node -> node.path("group_expressions").valueStream())
+                .map(group -> group.path(PLACE))
+                .filter(JsonNode::canConvertToInt)
+                .collect(Collectors.toSet());
     }
 
     /** Whether a plan's cast was written. One that DuckDB adds has the place of what it casts. */
     boolean hasCast(JsonNode cast) {
         return !cast.path(PLACE).equals(cast.path("child").path(PLACE))
-                && Stream.of("::", "cast(", "cast (").anyMatch(word -> hasAt(cast, word));
+                && (Stream.of("::", "cast(", "cast (").anyMatch(word -> hasAt(cast, word))
+                        || groupPlaces.contains(cast.path(PLACE)));
     }
 
     /** A plan's term without a cast that DuckDB added. */
@@ -77,13 +88,37 @@ final class Syntax {
                             function.isEmpty() ? is(node, "class", "CAST") : is(node, "function_name", function))
                     .toList();
             for (JsonNode call : calls) {
-                if (placesOf(call, select).anyMatch(term.path(PLACE)::equals)) {
+                if (isNumberedPastStar(call, term, select)
+                        || placesOf(call, select).anyMatch(term.path(PLACE)::equals)) {
                     return Stream.concat(Stream.of(call), calls.stream().filter(other -> areTwins(call, other)))
                             .toList();
                 }
             }
         }
         return List.of();
+    }
+
+    /** Past a *, a number in GROUP BY does not tell which call is meant, so its first operand must. */
+    private static boolean isNumberedPastStar(JsonNode call, JsonNode term, JsonNode select) {
+        JsonNode columns = select.path("select_list");
+        return columns.valueStream().anyMatch(column -> is(column, "class", "STAR"))
+                && columns.valueStream().anyMatch(call::equals)
+                && select.path("group_expressions")
+                        .valueStream()
+                        .anyMatch(group -> is(group, "class", "CONSTANT")
+                                && group.path(PLACE).equals(term.path(PLACE)))
+                && operandOf(call).equals(operandOf(term));
+    }
+
+    /** Tells a call's first operand, in a plan or as parsed: by its place or, since a plan's columns have none, by its name. */
+    static String operandOf(JsonNode call) {
+        JsonNode operand = Plans.uncast(call.has("child") ? call : call.at("/children/0"));
+        JsonNode names = operand.path("column_names");
+        return Plans.text(operand, "type").endsWith("_REF")
+                ? names.path(names.size() - 1)
+                        .stringValue(Plans.text(operand, "alias"))
+                        .toLowerCase(Locale.ROOT)
+                : operand.path(PLACE).toString();
     }
 
     private static boolean isQuery(JsonNode node) {

@@ -143,7 +143,10 @@ record Times(long offset, boolean computed) {
                         .distinct()
                         .toList();
             case "MATERIALIZED_CTE" -> ofColumn(step.child(1), index);
-            case "DELIM_GET" -> ofOuter(step, index);
+            case "DELIM_GET" ->
+                step.outerColumn(index)
+                        .map(outer -> of(outer.term(), outer.input()))
+                        .orElse(UNCLEAR);
             default -> UNCLEAR;
         };
     }
@@ -176,18 +179,6 @@ record Times(long offset, boolean computed) {
             }
         }
         return times;
-    }
-
-    /** A column that a subquery takes from the query around it. */
-    private List<Box> ofOuter(Operator inner, int index) {
-        Operator outer = inner.parent();
-        if (outer == null) {
-            return UNCLEAR;
-        }
-        Operator giver = outer.child(outer.node().path("delim_flipped").asBoolean(false) ? 1 : 0);
-        return outer.type().equals("DELIM_JOIN") && !giver.node().equals(inner.node())
-                ? of(outer.node().path("duplicate_eliminated_columns").path(index), giver)
-                : ofOuter(outer, index);
     }
 
     private List<Box> ofAggregate(Operator step, int index) {

@@ -34,7 +34,7 @@ public record Relation(
         Terms.checkSize(guard);
     }
 
-    Relation withFields(List<Field> replacement) {
+    public Relation withFields(List<Field> replacement) {
         return new Relation(source, filter, guard, keys, replacement);
     }
 

@@ -83,7 +83,7 @@ final class Relations {
         List<Cell> keys = cells.subList(0, plan.gather().keys().size());
         List<Field> fields = fieldsOf(plan.columns(), cells.subList(keys.size(), cells.size()));
         for (Field added : List.of(new Field("window_end", WINDOW_END), new Field("window_time", WINDOW_TIME))) {
-            fields.removeIf(field -> field.name().equalsIgnoreCase(added.name()));
+            makeRoomFor(added, fields, plan);
             fields.add(added);
         }
         Source rows = new Source.Rows(
@@ -94,6 +94,23 @@ final class Relations {
                                 .<Expression>flatMap(key -> key.inputs().stream())
                                 .toList());
         return new Relation(rows, null, null, fieldsOf(plan.gather().keys(), keys), fields);
+    }
+
+    /** A task's own column of that name goes if it is the same time, and otherwise gets an underscore. */
+    private static void makeRoomFor(Field time, List<Field> fields, QueryPlan plan) {
+        fields.removeIf(field ->
+                field.name().equalsIgnoreCase(time.name()) && TaskCells.computes(plan, field.name(), time.value()));
+        for (int at = 0; at < fields.size(); at++) {
+            Field own = fields.get(at);
+            if (own.name().equalsIgnoreCase(time.name())) {
+                String free = Stream.iterate(own.name(), name -> name + "_")
+                        .filter(name ->
+                                fields.stream().noneMatch(other -> other.name().equalsIgnoreCase(name)))
+                        .findFirst()
+                        .orElseThrow();
+                fields.set(at, new Field(free, own.value()));
+            }
+        }
     }
 
     private static List<Field> fieldsOf(List<Column> columns, List<Cell> cells) {

@@ -1,6 +1,7 @@
 package io.surety.sql.bind;
 
 import io.surety.protocol.Column;
+import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
@@ -10,6 +11,16 @@ import java.util.List;
 /** Reads from a task's plan which of its result's columns are keys, and which keys are never null. */
 final class TaskCells {
     private TaskCells() {}
+
+    /** Whether a column of its result is that very term. */
+    static boolean computes(QueryPlan plan, String column, Expression term) {
+        List<Stage> stages = plan.gather().rows().stages();
+        int place = plan.gather().keys().size()
+                + plan.columns().stream().map(Column::name).toList().indexOf(column);
+        return !stages.isEmpty()
+                && stages.getLast() instanceof Stage.Select select
+                && select.columns().get(place).equals(term);
+    }
 
     /** For its keys, and then its result's columns. A column that shows a key has that key's cell. */
     static List<Cell> of(QueryPlan plan) {

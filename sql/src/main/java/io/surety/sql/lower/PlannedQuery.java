@@ -19,9 +19,14 @@ import java.util.stream.Stream;
  */
 public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
     public static PlannedQuery of(BoundQuery query) {
+        return of(query, "");
+    }
+
+    /** With a suffix in the names of its vertices. */
+    public static PlannedQuery of(BoundQuery query, String suffix) {
         Origin origin = query.result().frame().origin();
         if (!(origin instanceof Origin.Ingested(StreamDefinition stream))) {
-            return derived(query, DerivedKey.of(query));
+            return derived(query, suffix, DerivedKey.of(query));
         }
         PlannedQuery inPlace = inPlace(query, stream);
         List<Integer> keys = stream.schema().keyColumns();
@@ -30,6 +35,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .distinct()
                 .map(lead -> derived(
                         query,
+                        suffix,
                         Stream.concat(Stream.of(keys.get(lead)), keys.stream())
                                 .distinct()
                                 .toList()))
@@ -58,7 +64,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                                 && !window.keyPositions().contains(0));
     }
 
-    private static PlannedQuery derived(BoundQuery query, List<Integer> keys) {
+    private static PlannedQuery derived(BoundQuery query, String suffix, List<Integer> keys) {
         Origin origin = query.result().frame().origin();
         QueryPlan plan = Planner.plan(query, keys);
 
@@ -72,7 +78,7 @@ public record PlannedQuery(String stream, QueryPlan plan, Upstream upstream) {
                 .toList();
         QueryPlan shuffled = plan.renumbered(columns::indexOf, position -> keptKeys.indexOf(keys.get(position)));
         Combining combining = Vertices.hasIngested(origin) ? Combining.of(shuffled) : null;
-        Vertices vertices = new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds());
+        Vertices vertices = new Vertices(plan.keyed() == null ? 0 : plan.keyed().longestWindowSeconds(), suffix);
         String stream = vertices.derive(
                 origin,
                 columns,

@@ -33,9 +33,11 @@ final class Vertices {
     private final Set<TaskDefinition> tasks = new LinkedHashSet<>();
 
     private final long windowSeconds;
+    private final String suffix;
 
     /** @param windowSeconds of the plan that will read them */
-    Vertices(long windowSeconds) {
+    Vertices(long windowSeconds, String suffix) {
+        this.suffix = suffix;
         this.windowSeconds = windowSeconds;
     }
 
@@ -179,7 +181,7 @@ final class Vertices {
     }
 
     private Vertex add(String hint, OperatorSpec spec, String beside, StreamSchema output, Edge... inputs) {
-        String name = Upstream.nameOf(hint, new Vertex("", spec, beside, List.of(inputs), output));
+        String name = Upstream.nameOf(hint + suffix, new Vertex("", spec, beside, List.of(inputs), output));
         Vertex vertex = new Vertex(name, spec, beside, List.of(inputs), output);
         vertices.add(vertex);
         return vertex;
