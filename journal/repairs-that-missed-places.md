@@ -12,6 +12,6 @@ Four kinds of text were wrong where 0.3.0's was right: `2.00000 readings`, `101 
 - Every `sum` was widened where decimals meet. Now those that the plan shows to be of other types are not.
 - A double that is rounded to some places is a numeric in PostgreSQL, so its text now shows them all.
 
-**Wrong guesses.** An operand's place was to tell every call, but a plan's columns have none, so they go by name. A macro with an overload for whole sums took decimals too, and rounded them.
+**Wrong guesses.** An operand's place was to tell every call, but a plan's columns have none, so they go by name. Going by the operand alone repaired `v / 2` for `v / 2.0` beside it, so two such calls past a `*` now get no repair. A macro with an overload for whole sums took decimals too, and rounded them.
 
-**Test.** The last 18 lines of `agreement.sql`, of which 15 were seen to fail before.
+**Test.** Eighteen lines of `agreement.sql`, of which 15 were seen to fail before, and more that guard against the repairs.

@@ -17,6 +17,8 @@ class OpenDifferencesTest extends Fixture {
             '{"a": 1.50}'::json ->> 'a' | 1.50
             regexp_replace('abc', 'a|ab', 'x') | xc
             substring('hello' from '2') | null
+            v / 2 from (select 3 as v) a join (select 3::float8 as v) b using (v) | 1.5
+            *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3 | 0.5|0|0.5
             array[1] || null::int[] | {1}
             (array[array[1, 2], array[3, 4]])[1] | null
             """;

@@ -243,3 +243,42 @@ select a.*, (share * 2)::text = '1', (share * 2)::text from (select home, share 
 select count(*) over w, sum(home) over w from loads where load % 1 = 0.01 window w as (partition by round(share * home)) order by home
 select nullif(home, 0) * 2.5::float8, coalesce(share * 2, 0) * 3, (home * 2)::bigint * share, (home / 2)::bigint / share, cast(home - 1 as bigint) - share from loads where load = 3.01
 select length(sum(home) over () || ''), sum(sum(home)) over (), coalesce(sum(sum(load)) over (), 0.25 * max(load)) from loads group by home having sum(home) > 0 order by sum(load)
+select window_end at time zone 'Asia/Tokyo', (window_end at time zone 'UTC') at time zone 'Asia/Tokyo', date_trunc('day', window_end at time zone 'Asia/Tokyo') from loads where load=1.01
+select to_timestamp(extract(epoch from window_end)::bigint / 60 * 60), count(*) from loads group by 1 order by 1
+select extract(epoch from window_end) * 1000 from loads where load=1.01
+select home, avg(load) * 2 from loads group by home having avg(load) * 2 > 3 order by avg(load) * 2 desc
+select home, 100.0 * sum(load) / sum(sum(load)) over () from loads group by home order by 1
+select nullif(home, 0), count(*) from loads group by 1 order by 1
+select case when load > 1.5 then 1 else 0 end, count(*) from loads group by 1 order by 1
+select nullif(case when load > 1.5 then 7 else 0 end, 0) / 2 from loads where load=2.01
+select nullif(home, 0.0)::bigint / 2, nullif(home, share) / 2, nullif(home, 0.0) % 2 from loads where load=3.01
+select home * 2, count(*) from loads group by 1 union all select share * 2, count(*) from loads group by 1 order by 1, 2
+select (home * 2)::float8, count(*) from loads group by 1 order by 1
+select (home / 2) * share, (home / 2)::float8 / 2, home / 2 / share from loads where load=3.01
+with a(v) as (select 3), b(v) as (select 3::float8) select a.v / 2, b.v / 2 from a, b
+select home / 2 as x, share as home from loads where load in (3.01, 2.01) order by home / 2, load
+select avg(home) as home, count(*) from loads where home / 2 = 1 group by odd order by 1
+select x.*, v / 2, w / 2 from (select 3 as v, 3::float8 as w) x group by 1, 2, 3, 4
+select x.*, v / 2, v / 2.0, v::float8 / 2 from (select 3 as v) x group by 1, 2, 3, 4
+select x.*, v::int, v::text from (select 3::float8 as v) x group by 1, 2, 3
+select x.*, v::numeric(3,1) || '' = '3.0', v::int + 1, v::text from (select 3::float8 as v) x group by 1, 2, 3, 4
+select x.*, v::int, v::text from (select 3.3::float8 as v) x group by 1, 2, 3
+select count(*) from loads where name ~ '\d' and name !~* 'X\\b'
+select regexp_replace(name, '[^0-9]', '', 'g')::int from loads where load=3.01
+select regexp_replace(name, '[^0-9]', '', 'g'), count(*) from loads group by regexp_replace(name, '[^0-9]', '', 'g') order by 1
+select regexp_replace(name, '[^0-9]', max(name), 'g') from loads group by name order by 1
+select regexp_replace(regexp_replace(name, 'i', regexp_replace(name,'t','x')), 's', '') from loads where load=3.01
+select count(*) from loads a join loads b on regexp_replace(a.name, 's', '') = regexp_replace(b.name, 's', '') and a.window_end = b.window_end
+select count(*) from loads a left join loads b on (a.home, b.home) in ((1,2),(3,4)) and a.window_end = b.window_end
+select (home, odd) in ((1,true),(2,false)), count(*) from loads group by (home, odd) in ((1,true),(2,false)) order by 1
+select count(*) from loads a where exists (select 1 from loads b where (a.home, b.home) in ((1,2)) and b.window_end = a.window_end)
+select (select to_json(a.share)), (select array[a.home, a.home]::text), (select row_to_json(row(a.home))) from loads a where load=3.01
+select array_agg(home order by home)::text, array_agg(name order by home)::varchar(200) from loads where load%1=0.01
+select (array_agg(home) over (order by home))::text from loads where load%1=0.01 order by home
+select (select array_agg(home order by home) from loads where load%1=0.01)::text
+select to_json((select array_agg(home order by home) from loads where load%1=0.01))
+select string_agg(distinct name, ',' order by name) filter (where odd) from loads
+select make_date(2024, 2, 29), make_timestamp(2024, 2, 29, 1, 2, 3.5), make_date('2024', 1, 1)
+select home as x, 'a' as b from loads where load=3.01 and name like'it%'
+select cast(home as char) from loads where load=3.01
+select 1 as "0x1", '0x1', 10 as a0b1, 0 x

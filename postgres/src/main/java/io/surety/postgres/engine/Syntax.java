@@ -98,7 +98,7 @@ final class Syntax {
         return List.of();
     }
 
-    /** Past a *, a number in GROUP BY does not tell which call is meant, so its first operand must. */
+    /** Past a *, a number in GROUP BY does not tell which call is meant, so its first operand must, if no other has it. */
     private static boolean isNumberedPastStar(JsonNode call, JsonNode term, JsonNode select) {
         JsonNode columns = select.path("select_list");
         return columns.valueStream().anyMatch(column -> is(column, "class", "STAR"))
@@ -107,7 +107,12 @@ final class Syntax {
                         .valueStream()
                         .anyMatch(group -> is(group, "class", "CONSTANT")
                                 && group.path(PLACE).equals(term.path(PLACE)))
-                && operandOf(call).equals(operandOf(term));
+                && operandOf(call).equals(operandOf(term))
+                && columns.valueStream()
+                        .filter(other -> other.path("class").equals(call.path("class"))
+                                && other.path("function_name").equals(call.path("function_name")))
+                        .allMatch(other ->
+                                areTwins(call, other) || !operandOf(other).equals(operandOf(call)));
     }
 
     /** Tells a call's first operand, in a plan or as parsed: by its place or, since a plan's columns have none, by its name. */
