@@ -18,47 +18,62 @@ public final class Mending {
 
     private Mending() {}
 
+    /**
+     * Whether some copy of a feed should have more than the best has. The state must be from before the copies were asked, since
+     * they may have moved on.
+     */
+    public static boolean lacksSlides(ControlState state, FeedId feed, long held, Map<Long, Long> decidedClosed) {
+        ClusterMap map = state.map();
+        Mark mark = state.markOfPart(feed);
+        StreamEntry stream = map.streamOf(feed).orElse(null);
+        if (mark == null || stream == null || held >= map.backups().waivedThrough(stream.id())) {
+            return false;
+        }
+        if (feed.kind() != FeedId.Kind.BLOCKS) {
+            return held >= mark.floor() && held < mark.safe();
+        }
+        PartitionEntry partition = map.partitionOf(feed).orElseThrow();
+        long counted = state.knownClosed(stream, partition, decidedClosed);
+        // One that was split needs nothing past its fence.
+        return held < partition.through()
+                && (cannotBeDerived(state, stream, held)
+                        || (held < counted && counted <= map.backups().waivedThrough(stream.id())));
+    }
+
     /** Takes a feed that no copy has past a slide, and does nothing if none should. {@code before} has none mended. */
     public static void mend(Draft draft, ControlState before, FeedId feed, long held, Map<Long, Long> decidedClosed) {
         ControlState state = draft.state();
-        Mark mark = state.markOfPart(feed);
         StreamEntry stream = state.map().streamOf(feed).orElse(null);
-        if (mark == null || stream == null || held >= state.map().backups().waivedThrough(stream.id())) {
+        if (stream == null || state.markOfPart(feed) == null || !lacksSlides(before, feed, held, decidedClosed)) {
             return;
         }
-        if (feed.kind() == FeedId.Kind.BLOCKS) {
-            if (held >= state.map().partitionOf(feed).orElseThrow().through()) {
-                // It was split, and has all up to its fence.
-                return;
-            }
-            mendBlocks(
-                    draft,
-                    stream,
-                    held,
-                    before.knownClosed(
-                            before.map().streamOf(feed).orElseThrow(),
-                            before.map().partitionOf(feed).orElseThrow(),
-                            decidedClosed));
-        } else if (held >= mark.floor() && held < mark.safe()) {
-            if (canRecompute(draft, stream, feed, held)) {
-                draft.lowerSafeMark(feed, held);
-                draft.record("began to compute " + feed + " again after slide " + held, "it was lost with a node");
-            } else {
-                FreshStart.restart(draft, usersOf(state.map(), stream, feed), GONE);
-            }
+        if (feed.kind() != FeedId.Kind.BLOCKS) {
+            computeAgain(draft, stream, feed, held);
+        } else if (cannotBeDerived(state, stream, held)) {
+            FreshStart.restart(draft, new Graph(state.map()).readersOf(Source.stream(stream.name())), GONE);
+        } else {
+            long counted = before.knownClosed(
+                    before.map().streamOf(feed).orElseThrow(),
+                    before.map().partitionOf(feed).orElseThrow(),
+                    decidedClosed);
+            labelAsLost(draft, stream, held, counted, counted);
+            draft.record("gave up readings of " + stream.name() + " after slide " + held, "they were lost with a node");
         }
     }
 
-    private static void mendBlocks(Draft draft, StreamEntry stream, long held, long counted) {
-        Graph graph = new Graph(draft.map());
-        StreamDefinition.Derivation derivation = stream.definition().derivation();
-        if (derivation != null && !keeps(draft, graph.map().feedOf(Source.vertex(derivation.vertex())), held)) {
-            FreshStart.restart(draft, graph.readersOf(Source.stream(stream.name())), GONE);
-        } else if (held < counted && counted <= graph.map().backups().waivedThrough(stream.id())) {
-            labelAsLost(draft, stream, held, counted, counted);
-
-            draft.record("gave up readings of " + stream.name() + " after slide " + held, "they were lost with a node");
+    private static void computeAgain(Draft draft, StreamEntry stream, FeedId feed, long held) {
+        if (canRecompute(draft, stream, feed, held)) {
+            draft.lowerSafeMark(feed, held);
+            draft.record("began to compute " + feed + " again after slide " + held, "it was lost with a node");
+        } else {
+            FreshStart.restart(draft, usersOf(draft.map(), stream, feed), GONE);
         }
+    }
+
+    private static boolean cannotBeDerived(ControlState state, StreamEntry stream, long after) {
+        StreamDefinition.Derivation derivation = stream.definition().derivation();
+        return derivation != null
+                && !keeps(new Draft(state, 0), state.map().feedOf(Source.vertex(derivation.vertex())), after);
     }
 
     /**

@@ -28,7 +28,7 @@ final class LostSlides {
     private final Links links;
     private final Loop loop;
     private Map<FeedId, Long> lastSeen = Map.of();
-    /** Where the best copy of each feed has ended at two looks in a row. */
+    /** For the feeds that lack slides, where the best copy has ended at two looks in a row. */
     private final Map<FeedId, Long> stuck = new LinkedHashMap<>();
 
     private long nextLookMs = Long.MIN_VALUE;
@@ -59,6 +59,8 @@ final class LostSlides {
         Map<FeedId, Long> seen = new LinkedHashMap<>();
         Map<FeedId, Long> earlier = lastSeen;
         lastSeen = seen;
+        ControlState asked = draft.state();
+        Map<Long, Long> decidedClosed = machine.closedThrough();
         for (FeedId feed : map.feeds()) {
             if (isSuspect(draft, map, feed, unready)) {
                 Async.when(
@@ -66,7 +68,8 @@ final class LostSlides {
                         bestCopy(map, feed),
                         held -> {
                             seen.put(feed, held);
-                            if (held.equals(earlier.get(feed))) {
+                            if (held.equals(earlier.get(feed))
+                                    && Mending.lacksSlides(asked, feed, held, decidedClosed)) {
                                 stuck.put(feed, held);
                             }
                         },
