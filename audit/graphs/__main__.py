@@ -2,7 +2,6 @@
 
 import argparse
 import random
-import subprocess
 import sys
 import time
 from contextlib import closing
@@ -28,10 +27,7 @@ def main() -> int:
     parser.add_argument("--sandboxed", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.sandboxed:
-        if reason := sandbox.why_unavailable():
-            sys.exit(f"The audit cannot run: {reason}")
-        sandbox.shell(options.launcher, "--version")  # A sandbox has no network to build with.
-        return subprocess.call([*sandbox.UNSHARE, *sys.orig_argv, "--sandboxed"])
+        return sandbox.run_again_inside(options.launcher)
     sandbox.enter()
     network.create_bridge()
     out = options.out.resolve() / f"graphs-{options.seed}"

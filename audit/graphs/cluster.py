@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+from collections.abc import Iterable
 from pathlib import Path
 from signal import Signals
 from typing import Any
@@ -17,19 +18,19 @@ from audit.waiting import wait_until
 
 
 class Cluster:
-    def __init__(self, launcher: str, numbers: range, out: Path, *forming: str) -> None:
+    def __init__(self, launcher: str, numbers: range, out: Path, *forming: str, java_options: str = "-Xmx1g") -> None:
         """`forming` is the command that makes a cluster of the empty nodes."""
         out.mkdir(parents=True)
         self.out = out
         self._launcher = launcher
         self._receivers = out / "receivers.yaml"
-        self._nodes = [Node(number, out, "-Xmx1g", launcher) for number in numbers]
+        self._nodes = [Node(number, out, java_options, launcher) for number in numbers]
         self._dead = set(range(len(numbers)))
         self._silent: set[int] = set()
         self.urls = [node.url for node in self._nodes]
         for node in self._nodes:
             node.options.append(f"--receivers={self._receivers}")
-        self._start_dead()
+        self.start_dead()
         wait_until(lambda: all(call(url, "/v1/status", 5).status for url in self.urls))
         shell(launcher, *forming, *self.urls)
 
@@ -37,12 +38,13 @@ class Cluster:
         return [url for slot, url in enumerate(self.urls) if slot not in self._dead | self._silent]
 
     def ask(self, path: str, body: object = None, method: str = "") -> Call:
-        """Asks until the outcome is known."""
-        data = None if body is None else json.dumps(body).encode()
+        """Asks until the outcome is known. A text is sent as CSV, and any other body as JSON."""
+        text, content_type = (body, "text/csv") if isinstance(body, str) else (json.dumps(body), "application/json")
+        data = None if body is None else text.encode()
         replies: list[Call] = []
 
         def answered() -> bool:
-            replies.append(call(random.choice(self.running()), path, 30, data, "application/json", method))
+            replies.append(call(random.choice(self.running()), path, 30, data, content_type, method))
             return replies[-1].status not in SEND_AGAIN
 
         wait_until(answered)
@@ -78,9 +80,24 @@ class Cluster:
     def empty(self, slot: int) -> None:
         self._nodes[slot].disk.empty()
 
+    def restart(self, slots: Iterable[int], launcher: str = "") -> bool:
+        """Stops some nodes cleanly and heals the cluster. They may come back as another build."""
+        for slot in slots:
+            node = self._nodes[slot]
+            node.kill(Signals.SIGTERM)
+            node.launcher = launcher or node.launcher
+            self._dead.add(slot)
+        return self.heal()
+
+    def halted(self) -> int:
+        return sum(node.has_exited() for node in self._nodes)
+
+    def files(self, pattern: str) -> list[list[Path]]:
+        return [sorted(node.disk.data.glob(pattern)) for node in self._nodes]
+
     def heal(self) -> bool:
         """Brings back each node that is out, and returns whether all then catch up."""
-        self._start_dead()
+        self.start_dead()
         for node in self._nodes:
             node.host.heal()
             node.signal(Signals.SIGCONT)
@@ -90,6 +107,6 @@ class Cluster:
     def close(self) -> None:
         crash(self._nodes)
 
-    def _start_dead(self) -> None:
+    def start_dead(self) -> None:
         while self._dead:
             self._nodes[self._dead.pop()].start(self._nodes)

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -32,6 +33,15 @@ def why_unavailable() -> str:
         except RuntimeError as refusal:
             return f"namespaces, loop mounts or nftables are not permitted here; they need root ({refusal})"
     return ""
+
+
+def run_again_inside(*launchers: str) -> int:
+    """Runs this program in a sandbox, with `--sandboxed` added, and returns its exit status."""
+    if reason := why_unavailable():
+        sys.exit(f"The audit cannot run: {reason}")
+    for launcher in launchers:
+        shell(launcher, "--version")  # A sandbox has no network to build with.
+    return subprocess.call([*UNSHARE, *sys.orig_argv, "--sandboxed"])
 
 
 def enter() -> None:

@@ -1,0 +1,99 @@
+"""Tasks that 0.3.0 answers wrongly. After the upgrade each must be right, or fail aloud."""
+
+import random
+from statistics import median_low
+
+from audit.leftovers.user import COLUMNS, User, expect, tumble
+
+MINUTE = f"FROM {tumble(60)} GROUP BY window_end, home"
+JOULES = "INTEGRAL(load, INTERVAL '5' MINUTE) AS joules"
+WRONG = {
+    "namesake": 'SELECT home, top FROM "peak"',
+    "unread_integral": f"""
+        WITH plugs AS (SELECT window_end, home, plug, {JOULES} {MINUTE}, plug),
+             fleet AS (SELECT window_end, COUNT(*) AS n FROM plugs GROUP BY window_end)
+        SELECT plug, n FROM plugs JOIN fleet USING (window_end) WHERE joules > 0""",
+    "joined_key": f"""
+        WITH homes AS (SELECT window_end, home, COUNT(*) AS plugs, ROUND(SUM(load)) AS kw {MINUTE}),
+             bands AS (SELECT window_end, kw, COUNT(*) AS n FROM homes GROUP BY window_end, kw)
+        SELECT h.home, CAST(b.kw / 2 AS DOUBLE) AS half
+        FROM homes AS h JOIN bands AS b ON h.window_end = b.window_end AND h.plugs = b.kw""",
+    "hidden_failure": "SELECT home, COUNT(*) AS n FROM shares GROUP BY window_end, home",
+}
+# In a minute in which only the first of three plugs reports.
+TRUTH = {
+    "namesake": [[1, 11]],
+    "unread_integral": [[1, 3], [2, 3], [3, 3]],
+    "joined_key": [[1, 0.5]],
+    "hidden_failure": "query_failed",
+}
+
+
+def wrong_plans(user: User) -> None:
+    user.declare(columns=COLUMNS | {"load": "DECIMAL(9,3)"})
+    user.add(Peak=f"SELECT home, MAX(plug) AS top {MINUTE}")
+    user.add(
+        peak=f"SELECT home, MAX(plug) + 10 AS top {MINUTE}",
+        shares=f"SELECT home, plug, {JOULES}, CAST(COUNT(*) FILTER (WHERE load > 0) AS DOUBLE) / COUNT(*) AS lit"
+        f" {MINUTE}, plug",
+        **WRONG,
+    )
+    user.start_clock()
+    user.save([(0, 1, plug, 1) for plug in (1, 2, 3)] + [(60_000, 1, 1, 1), (120_000, 1, 1, 1)])
+    user.seal(120)
+    for name, truth in TRUTH.items():
+        answer = user.result(name, 120)
+        expect(f"0.3.0 has wrong rows for {name}, in {answer}", isinstance(answer, list) and answer != truth, True)
+
+    user.upgrade()
+    user.seal(180)
+    user.expect_result("peak", 180, [[1, 11]])
+    for name in WRONG:
+        user.expect_result(name, 180, "query_failed")
+
+    user.add(**{f"{name}_again": sql for name, sql in WRONG.items()})
+    user.save([(600_000, 1, plug, 1) for plug in (1, 2, 3)] + [(660_000, 1, 1, 1)])
+    user.seal(720)
+    for name, truth in TRUTH.items():
+        user.expect_result(f"{name}_again", 720, truth)
+
+
+def shared_index(user: User) -> None:
+    """Two filters print alike, so the second task is given the first one's index."""
+    draw = random.Random(1)
+    levels = {(home, room): draw.randrange(1_000) for home in range(100) for room in ("hall", "kitchen", "loft")}
+    loads = {key: [level + 2 * second + draw.randrange(50) for second in range(130)] for key, level in levels.items()}
+
+    def play(seconds: range) -> None:
+        for second in seconds:
+            user.save([(second * 1_000, home, room, own[second]) for (home, room), own in loads.items()])
+            user.seal(second + 1)
+
+    def truth(end: int) -> list[list[object]]:
+        window = {key: own[max(0, end - 60) : end] for key, own in loads.items()}
+        fleet = median_low(load for own in window.values() for load in own)
+        return [[home, room] for (home, room), own in window.items() if room != "hall" and median_low(own) > fleet]
+
+    user.declare(columns=COLUMNS | {"plug": "VARCHAR"})
+    user.add(mistyped=_outliers("'kitchen, loft'"))
+    user.start_clock()
+    play(range(40))
+    user.expect_result("mistyped", 40, [])
+    user.add(corrected=_outliers("'kitchen', 'loft'"))
+    play(range(40, 58))
+    answer = user.result("corrected", 58)
+    expect(f"0.3.0 has wrong rows, in {answer}", isinstance(answer, list) and answer != truth(58), True)
+
+    user.upgrade()
+    play(range(58, 130))
+    for end in range(59, 131):
+        user.expect_result("corrected", end, truth(end))
+
+
+def _outliers(rooms: str) -> str:
+    window = "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND)"
+    return f"""
+        WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS own FROM {window}
+                       WHERE plug IN ({rooms}) GROUP BY window_end, home, plug),
+             fleet AS (SELECT window_end, MEDIAN(load) AS usual FROM {window} GROUP BY window_end)
+        SELECT home, plug FROM plugs JOIN fleet USING (window_end) WHERE own > usual"""
