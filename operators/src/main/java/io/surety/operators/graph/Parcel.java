@@ -6,6 +6,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.Span;
 import io.surety.storage.block.KeyOfRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -121,7 +122,7 @@ public final class Parcel {
         if (count == 0) {
             return;
         }
-        byte[] encoded = count > ReadingBatch.MAX_ROWS
+        byte[] encoded = count > ReadingBatch.MAX_ROWS || beginsTooLarge(rows, from, count, out.size())
                 ? null
                 : rows.of(from, to, out.size()).encode();
         if (encoded != null && (encoded.length <= MAX_BATCH_BYTES || count == 1)) {
@@ -130,6 +131,16 @@ public final class Parcel {
             write(out, keys, rows, from, from + count / 2);
             write(out, keys, rows, from + count / 2, to);
         }
+    }
+
+    /** Whole pages are packed alike whatever follows them, so a few can show that wide rows need not all be made. */
+    private static boolean beginsTooLarge(Slices rows, int from, int count, int writtenBytes) {
+        for (int first = 8 * PackedLongs.PAGE; first <= count / 2; first *= 4) {
+            if (rows.of(from, from + first, writtenBytes).encode().length > MAX_BATCH_BYTES) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<Batch> read(byte[] parcel) {
