@@ -1,7 +1,26 @@
-# A small replica that catches up can pass its budget (J53, open)
+# A replica that came back with less heap ran out of it
 
-**Known from** [any-second-spills.md](any-second-spills.md). An entry holds the room of the nodes that the leader heard from, and every replica must apply it alike. So a node that comes back with less heap takes all that was saved meanwhile.
+**Known from** [any-second-spills.md](any-second-spills.md). An entry holds the room of the nodes that the leader heard from, and every replica must apply it alike. So a node that came back with less heap took all that was saved meanwhile.
 
-No fix was tried, for want of time. A replica could stop applying while its budget is full, as it already refuses a snapshot that does not fit. It would then need a snapshot to get past entries whose readings have since closed, and must still be able to replay its own log when all nodes restart.
+**A wrong belief.** The first note said that such a replica already refused a snapshot that does not fit. Only a newcomer did. One with a vote took any snapshot under a third of its heap, and a key takes about twenty times more on the heap than in a snapshot. That is the likelier way in, since a leader keeps only seconds of log.
 
-`TightChangesTest.aReplicaThatComesBackWithLessHeapStaysWithinItsBudget` is marked to fail.
+**Fix** (`CatchUp`).
+
+1. A follower that is catching up commits 64 kB of log at a time, and stops once it is *full*: its partition is past its own floor, and the node's partitions hold more than any leader would have been allowed, which is 75% of the budget. It refuses a snapshot by the same test, and asks the leader to spill.
+2. It says so in its pulses, and is offered a new snapshot every 5 s. One that fits takes it past the entries, even those that its log already holds (`RaftCore.skipTo`). It keeps the later ones, which it may have acknowledged.
+3. Each beat says whether the follower is *needed*: the others, less any that are full, are no quorum. It then takes everything, as before. So nodes that all restart with less heap do not wait for each other.
+
+**What lost, on paper.**
+
+- *Holding entries back between the commit and the machine.* Snapshots and changes of leader share that queue, and a held snapshot keeps the node's turn from its other groups. A follower whose commit index lags is an ordinary thing.
+- *Waiting even when needed.* A budget is 50 to 70% of the heap, and prices are worst cases, so this would stop clusters that get by today.
+- *Judging by the room in each entry.* It says what was allowed, and not what was taken.
+
+**Tests.** `TightChangesTest`: `aReplicaThatComesBackWithLessHeapStaysWithinItsBudget` had been marked to fail. `itCatchesUpOnceTheBacklogHasClosed` and `itCatchesUpRegardlessIfItsPartitionNeedsIt` are new.
+
+**Cost.** A byte in each beat and pulse, and a trip between two loops for each 64 kB of catching up. A node whose partitions need between 75% of its budget and its whole heap now waits, and says why, where it came back with its tasks stopped.
+
+**Not mended.**
+
+- A node loads its own stored snapshot whatever its size, and so does a needed replica. Either can still run out of heap, which ends that node alone.
+- While a replica has no heap free, spills come back at 128 kB a second, even though it is waiting. In the test, a second of 1,200,000 readings took 50 s to close. Ignoring that replica would let the state grow, so that it never fitted.

@@ -8,6 +8,11 @@ public interface ReplicatedMachine<R> {
     /** Applies a committed command. On the replica that proposed it, the result completes the proposal. */
     R apply(long index, byte[] command);
 
+    /** What a simulation is to compare between replicas. It changes nothing, here or on disk. */
+    default byte[] comparedState() {
+        return new byte[0];
+    }
+
     /** Captures the state now. Completes once any files that the log's entries went into are durable too. */
     CompletableFuture<byte[]> snapshot();
 
@@ -20,6 +25,16 @@ public interface ReplicatedMachine<R> {
     }
 
     void restore(byte[] snapshot);
+
+    /** Whether it would be {@link #isFull full} if it were restored from a snapshot. Called on any loop. */
+    default boolean wouldBeFull(byte[] snapshot) {
+        return false;
+    }
+
+    /** Whether it holds more heap than its node would have agreed to. Called on any loop. */
+    default boolean isFull() {
+        return false;
+    }
 
     /**
      * How this copy has turned out to differ from the group's, or null. Its replica then takes no more part in the group, and

@@ -196,16 +196,21 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
     @Override
     public CompletableFuture<byte[]> snapshot() {
+        byte[] snapshot = comparedState();
+        List<CompletableFuture<Boolean>> forced = decided.values().stream()
+                .map(entry -> entry.feed.log().force().thenApply(_ -> true))
+                .toList();
+        return Async.map(loop, Async.all(loop, forced), _ -> snapshot);
+    }
+
+    @Override
+    public byte[] comparedState() {
         ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
         UPDATE_CODEC.write(out, state.since(-1));
-        List<CompletableFuture<Boolean>> forced = new ArrayList<>();
-        for (Decided entry : decided.values()) {
-            out.putSigned(entry.through);
-            forced.add(entry.feed.log().force().thenApply(_ -> true));
-        }
+        decided.values().forEach(entry -> out.putSigned(entry.through));
         History.CODEC.write(out, history);
         decided.values().forEach(entry -> out.putSigned(entry.closedThrough));
-        return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
+        return out.toBytes();
     }
 
     @Override

@@ -22,6 +22,16 @@ public interface PartitionListener {
         return Long.MAX_VALUE;
     }
 
+    /** See {@link ReplicatedMachine#isFull}. */
+    default boolean isFull() {
+        return false;
+    }
+
+    /** The same if its keys and open readings needed so much. If so, the leader is asked to spill. */
+    default boolean wouldBeFullWith(long heapBytes) {
+        return false;
+    }
+
     /** Whether a snapshot may be taken whose keys and open readings need so much more heap than the replica's own. */
     default CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
         return CompletableFuture.completedFuture(true);

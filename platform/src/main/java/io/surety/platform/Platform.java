@@ -39,6 +39,10 @@ public interface Platform {
 
     Network network();
 
+    default StateWatcher stateWatcher() {
+        return StateWatcher.NONE;
+    }
+
     /** Makes known an unexpected exception that the node outlives, because the state that it touched is dropped. */
     void reportDefect(String what, RuntimeException cause);
 }

@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import io.surety.platform.sim.Simulation;
 import io.surety.simulation.checks.Evidence;
+import io.surety.simulation.checks.ReplicasAgree;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.clients.Clients;
 import io.surety.simulation.faults.Fault;
@@ -62,6 +63,7 @@ public final class Scenario {
     private final Mode mode;
     private final Schedule faults;
     private final Clients clients;
+    private final ReplicasAgree replicas = new ReplicasAgree(8);
     private List<String> healthProblems = List.of("no status yet");
 
     private Scenario(Mode mode, long seed) {
@@ -69,6 +71,7 @@ public final class Scenario {
         SplittableRandom random = new SplittableRandom(~seed);
         Setup setup = Setup.choose(new Dice(random.split()), mode);
         simulation = new Simulation(seed);
+        simulation.watchStates(replicas);
         // Row feeds have a base every 300 s, and a run is too short to reach one unless it starts late.
         simulation.runFor(seed % 3 == 0 ? 285_000 : 0);
         SimulatedCluster cluster = new SimulatedCluster(
@@ -101,6 +104,7 @@ public final class Scenario {
         }
         try {
             scenario.play();
+            scenario.replicas.check();
             Map<Sighting, Long> sightings = Evidence.check(scenario.history);
             scenario.countMoves(sightings);
             return scenario.outcome(null, sightings);

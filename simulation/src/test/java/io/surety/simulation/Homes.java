@@ -84,6 +84,13 @@ final class Homes {
         send(batch);
     }
 
+    /** Sends a reading for some plugs of one home, in this order. */
+    void sendPlugs(long timeMs, LongStream plugs) {
+        ReadingBatch batch = new ReadingBatch(route.schema(), 0);
+        plugs.forEach(plug -> addRow(batch, timeMs, 0, plug, loads.applyAsLong(0, plug)));
+        send(batch);
+    }
+
     long now() {
         return simulation.nowMs() / 1000;
     }
@@ -121,11 +128,14 @@ final class Homes {
     private static void addTo(ReadingBatch batch, long timeMs, long firstHome, int homes, LongBinaryOperator loadOf) {
         for (long home = firstHome; home < firstHome + homes; home++) {
             for (long plug = 0; plug < PLUGS; plug++) {
-                int row = batch.addRow();
-                long[] cells = {timeMs, home, plug, loadOf.applyAsLong(home, plug)};
-                IntStream.range(0, cells.length).forEach(column -> batch.longs(column)[row] = cells[column]);
+                addRow(batch, timeMs, home, plug, loadOf.applyAsLong(home, plug));
             }
         }
+    }
+
+    private static void addRow(ReadingBatch batch, long... cells) {
+        int row = batch.addRow();
+        IntStream.range(0, cells.length).forEach(column -> batch.longs(column)[row] = cells[column]);
     }
 
     private void send(ReadingBatch batch) {

@@ -6,7 +6,8 @@ import io.surety.api.FileSizes;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.storage.SegmentLimits;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that would take more heap or disk than the nodes have. */
 class TightChangesTest {
@@ -54,9 +55,6 @@ class TightChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "entries are applied whatever room they were written for",
-            withExceptions = AssertionError.class)
     void aReplicaThatComesBackWithLessHeapStaysWithinItsBudget() {
         TightCluster tight = new TightCluster(3, 1L << 30, 1);
         SimulatedCluster cluster = tight.homes.cluster;
@@ -68,6 +66,55 @@ class TightChangesTest {
         tight.homes.run(10);
         assertThat(cluster.gateway(2).heap().usedBytes())
                 .isLessThan(cluster.gateway(2).heap().limitBytes());
+    }
+
+    /** The longer backlog is past the leader's log, so it comes as a snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 1_200_000})
+    void itCatchesUpOnceTheBacklogHasClosed(int keys) {
+        TightCluster tight = new TightCluster(4, 1L << 30, 1);
+        SimulatedCluster cluster = tight.homes.cluster;
+        returnSmallAfter(tight, keys);
+        assertThat(cluster.status(2).reasons()).anyMatch(reason -> reason.contains("to fit this node's heap"));
+
+        tight.advance("meters", 7_200);
+        // Spills come back slowly while a replica has no heap free.
+        tight.run(70);
+        tight.advance("meters", 7_201);
+        tight.run(20);
+        assertThat(cluster.status(2).reasons()).isEmpty();
+    }
+
+    @Test
+    void itCatchesUpRegardlessIfItsPartitionNeedsIt() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnSmallAfter(tight, 300_000);
+
+        tight.homes.cluster.machine(1).kill();
+        tight.homes.run(10);
+        assertThat(tight.homes.cluster.status(2).reasons())
+                .noneMatch(reason -> reason.contains("to fit this node's heap"));
+        tight.advance("meters", 7_200);
+        tight.homes.run(30);
+        tight.advance("meters", 7_201);
+        tight.homes.run(5);
+        tight.send("meters", 7_201, 0, 10);
+    }
+
+    /** No spill takes keys off the heap. */
+    private static void returnSmallAfter(TightCluster tight, int keys) {
+        SimulatedCluster cluster = tight.homes.cluster;
+        cluster.machine(2).kill();
+        tight.homes.run(3);
+        tight.send("meters", 0, 0, keys);
+        tight.homes.run(20);
+        cluster.machine(2).setHeapBytes(16 << 20);
+        cluster.restart(2);
+        for (int second = 0; second < 15; second++) {
+            tight.homes.run(1);
+            assertThat(cluster.gateway(2).heap().usedBytes())
+                    .isLessThan(cluster.gateway(2).heap().limitBytes());
+        }
     }
 
     private static long bytesOfBlocks(Homes homes) {

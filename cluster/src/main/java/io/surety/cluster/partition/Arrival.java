@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a partition that is moving to this node waiting until there is heap for its keys and open readings. A replica that
- * has a vote takes any snapshot, since its group may need it to close the very seconds that fill the heap.
+ * has a vote waits only while its group can do without it, since it may be needed to close the very seconds that fill the heap.
  */
 final class Arrival {
     private static final Logger LOG = LoggerFactory.getLogger(Arrival.class);
@@ -36,6 +36,15 @@ final class Arrival {
 
     void update(PartitionEntry entry) {
         arriving = entry.placement().learners().contains(links.self());
+    }
+
+    /** For a replica that has a vote. Safe on any loop. */
+    boolean wouldOverdraw(PartitionHeap.Account account, long bytes) {
+        boolean overdrawn = account.isOverdrawnAt(bytes);
+        if (overdrawn) {
+            heap.askForSpills(2 * REFUSAL_DELAY_MS);
+        }
+        return overdrawn;
     }
 
     /** Tasks make way, as they do for readings that are sent. */

@@ -51,7 +51,6 @@ final class ClusterContext implements PartitionContext {
     private long blocksFloor;
     private long knownClosed;
     private long followedVersion = -1;
-    private List<String> learners = List.of();
     private List<String> hosts = List.of();
     private long holdSlides;
     private int bytesPerKey;
@@ -181,7 +180,7 @@ final class ClusterContext implements PartitionContext {
         followMap();
         PartitionHeap.Amount most = heap.allowance(hosts);
         Room room = Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
-        OptionalLong toArrive = heap.bytesToArriveAt(learners);
+        OptionalLong toArrive = heap.bytesToArriveAt(hosts);
         return toArrive.isEmpty()
                 ? room
                 : room.spillingFor(Room.within(stream.schema(), toArrive.getAsLong(), keys, 0));
@@ -250,9 +249,6 @@ final class ClusterContext implements PartitionContext {
         followedVersion = map.version();
         hosts = stream.partition(number)
                 .map(entry -> List.copyOf(entry.placement().hosts()))
-                .orElse(List.of());
-        learners = stream.partition(number)
-                .map(entry -> entry.placement().learners())
                 .orElse(List.of());
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))

@@ -4,6 +4,7 @@ import io.surety.backup.Cut;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
+import io.surety.cluster.services.PartitionHeap;
 import io.surety.cluster.services.RefusalCalls;
 import io.surety.consensus.GroupSpec;
 import io.surety.control.PartitionOrders;
@@ -59,6 +60,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     private final HeadStart headStart;
     private final Handover handover;
     private final @Nullable Deriver deriver;
+    private final PartitionHeap.Account account;
     private final Arrival arrival;
     private final PartitionOperators operators;
     private volatile Weight weight = Weight.NONE;
@@ -75,9 +77,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         this.groupName = stream.groupOf(index);
         Links links = services.links();
         BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
+        this.account = services.partitionHeap().new Account(stream.derived());
         this.context = new ClusterContext(
                 links,
-                services.partitionHeap().new Account(stream.derived()),
+                account,
                 services.control().state(),
                 stream,
                 index,
@@ -314,6 +317,16 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         blocks.repair();
         operators.parts().forEach(FeedPart::restart);
         slidesClosed();
+    }
+
+    @Override
+    public boolean isFull() {
+        return account.isOverdrawnAt(account.held().bytes());
+    }
+
+    @Override
+    public boolean wouldBeFullWith(long heapBytes) {
+        return arrival.wouldOverdraw(account, heapBytes);
     }
 
     @Override

@@ -56,7 +56,7 @@ public final class PartitionHeap {
     private static final Method<Warning, Boolean> WARN =
             new Method<>("heap.short", Network.Lane.URGENT, Codec.json(Warning.class), Codec.BOOLEAN);
 
-    /** From a node that has no room for a partition that is to move there. Unlike a warning, it makes nobody refuse readings. */
+    /** From a node that has no room for a partition's snapshot. Unlike a warning, it makes nobody refuse readings. */
     private static final Method<Warning, Boolean> SPILL =
             new Method<>("heap.spill", Network.Lane.URGENT, WARN.request(), Codec.BOOLEAN);
 
@@ -108,7 +108,7 @@ public final class PartitionHeap {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** For so long, has the partitions that are moving here spill until they fit. */
+    /** For so long, has this node's partitions spill until they fit. */
     public void askForSpills(long forMs) {
         wantsSpillsUntilMs = nowMs() + forMs;
     }
@@ -116,7 +116,7 @@ public final class PartitionHeap {
     /** One replica's account, used on its loop. */
     public final class Account {
         private final boolean derived;
-        private Amount held = Amount.NONE;
+        private volatile Amount held = Amount.NONE;
 
         /** A derived stream takes nothing from what senders are sure of, in heap or in keys. */
         public Account(boolean derived) {
@@ -137,6 +137,17 @@ public final class PartitionHeap {
             budget.charge(derived ? HeapBudget.Use.DERIVED : HeapBudget.Use.READINGS, amount.bytes - held.bytes);
             keyBytes.addAndGet(derived ? 0 : amount.keyBytes - held.keyBytes);
             held = amount;
+        }
+
+        /** Whether holding so much is past its floor, and past any allowance for the node's partitions. Safe on any loop. */
+        public boolean isOverdrawnAt(long bytes) {
+            long more = bytes - held.bytes;
+            long readings = budget.usedBytes(HeapBudget.Use.READINGS) + (derived ? 0 : more);
+            long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED) + (derived ? more : 0);
+            long floors = (long) (FLOOR_SHARE * budget.limitBytes());
+            return bytes > floorBytes()
+                    && (Math.max(readings, derivedRows) > budget.mostForIngest() + floors
+                            || readings + derivedRows > budget.limitBytes() + floors);
         }
 
         /** The most that the partition may hold now, given the nodes that it is on. */
@@ -170,11 +181,11 @@ public final class PartitionHeap {
             return held.bytes <= floorBytes || (moreBytes <= freeBytes && held.bytes <= TIMES_FREE * freeBytes);
         }
 
-        /** The heap that the partition must fit before it can move to these nodes, if any of them is waiting for that. */
-        public OptionalLong bytesToArriveAt(Collection<String> learners) {
-            return learners.isEmpty()
+        /** The heap that the partition must fit before these nodes take its snapshot, if any of them is waiting for that. */
+        public OptionalLong bytesToArriveAt(Collection<String> hosts) {
+            return spillRequests.isEmpty()
                     ? OptionalLong.empty()
-                    : learners.stream()
+                    : hosts.stream()
                             .flatMap(node -> Stream.ofNullable(heardFrom(node, spillRequests)))
                             .mapToLong(spare -> spare.free.bytes)
                             .min();

@@ -58,7 +58,7 @@ public final class RaftLog {
         }
     }
 
-    boolean holds(Position position) {
+    public boolean holds(Position position) {
         return positionOrStart(position.index()).equals(position);
     }
 

@@ -167,6 +167,17 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return agreement.flaw();
     }
 
+    @Override
+    public boolean isFull() {
+        return listener.isFull();
+    }
+
+    @Override
+    public boolean wouldBeFull(byte[] snapshot) {
+        return listener.wouldBeFullWith(
+                SnapshotHead.read(new ByteReader(snapshot)).neededBytes());
+    }
+
     public Allowances allowances() {
         return allowances;
     }
@@ -327,6 +338,11 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         unnamedByLastTwo = unnamedByLast;
         unnamedByLast = spills.needed().after();
         return log.get().force().thenCombine(spills.force(), (_, _) -> snapshot);
+    }
+
+    @Override
+    public byte[] comparedState() {
+        return state();
     }
 
     /** The bytes of a snapshot that is not to be stored here. */

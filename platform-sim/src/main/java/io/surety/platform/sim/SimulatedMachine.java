@@ -1,7 +1,9 @@
 package io.surety.platform.sim;
 
 import io.surety.platform.Platform;
+import io.surety.platform.StateWatcher;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A machine, with a disk and a clock that outlive the processes that run on it, one at a time. */
@@ -10,6 +12,7 @@ public final class SimulatedMachine {
     private final EventQueue events;
     private final SplittableRandom seeds;
     private final SimulatedNetwork network;
+    private final Supplier<StateWatcher> stateWatcher;
     private final SimulatedDisk disk;
     private final Traffic sent = new Traffic();
     private final Traffic received = new Traffic();
@@ -22,7 +25,13 @@ public final class SimulatedMachine {
     private boolean expectsDefects;
     private @Nullable SimulatedProcess process;
 
-    SimulatedMachine(String address, EventQueue events, SplittableRandom seeds, SimulatedNetwork network) {
+    SimulatedMachine(
+            String address,
+            EventQueue events,
+            SplittableRandom seeds,
+            SimulatedNetwork network,
+            Supplier<StateWatcher> stateWatcher) {
+        this.stateWatcher = stateWatcher;
         this.address = address;
         this.events = events;
         this.seeds = seeds;
@@ -64,6 +73,10 @@ public final class SimulatedMachine {
     /** Lets its processes outlive a defect, as real ones do. Otherwise one halts them, so that no test overlooks it. */
     public void expectDefects() {
         expectsDefects = true;
+    }
+
+    StateWatcher stateWatcher() {
+        return stateWatcher.get();
     }
 
     boolean expectsDefects() {

@@ -7,6 +7,7 @@ import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import io.surety.platform.StateWatcher;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -102,6 +103,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
             haltCause = cause;
             kill();
         }
+    }
+
+    @Override
+    public StateWatcher stateWatcher() {
+        return machine.stateWatcher();
     }
 
     @Override

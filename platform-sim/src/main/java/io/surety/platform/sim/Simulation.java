@@ -1,6 +1,7 @@
 package io.surety.platform.sim;
 
 import io.surety.platform.Loop;
+import io.surety.platform.StateWatcher;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Simulation {
     private final RandomGenerator random;
     private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
     private final SimulatedNetwork network;
+    private StateWatcher stateWatcher = StateWatcher.NONE;
 
     public Simulation(long seed) {
         this.seed = seed;
@@ -35,11 +37,16 @@ public final class Simulation {
     /** The machine at a peer address, made on first use. */
     public SimulatedMachine machine(String address) {
         return machines.computeIfAbsent(
-                address, unused -> new SimulatedMachine(address, events, seeds.split(), network));
+                address, unused -> new SimulatedMachine(address, events, seeds.split(), network, () -> stateWatcher));
     }
 
     public List<SimulatedMachine> machines() {
         return List.copyOf(machines.values());
+    }
+
+    /** Watching does not change the course of a run. */
+    public void watchStates(StateWatcher watcher) {
+        stateWatcher = watcher;
     }
 
     public SimulatedNetwork network() {
