@@ -104,3 +104,5 @@ Undated rows of a second with digests leave the column-wise path. Other seconds,
 
 **Tests.** In `TermsChangeTest`, from `aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture` on, and the cases on sending back and tickets in `HttpTest` and `MqttTest`.
 On three real nodes, with one killed between the refusals and the copies, no held-up copy counted over HTTP, with or without a ticket, or over MQTT. Each honest resend was saved.
+
+**QoS 0 was looked at again.** Keeping such a message as refused would be one line. But take a plug whose clock is an hour fast, and is then put right. For an hour, each of its punctual readings has an identity that was `future`, and is the same bytes as a held-up copy. The plug's must count and the copy must not. Refusing both would cost ordinary readings, so the test stays marked.

@@ -67,3 +67,7 @@ The first simulation test read everything back after power cuts, emptied disks a
 since a reader fetches a missing page from a peer. It now counts each page's copies after every fault, and fails 5 of 6 seeds without the copying.
 It still passes 100 seeds if a snapshot does not wait for its pages to be forced: that needs a power cut between two writes that end in the wrong order.
 So `KeptMachineTest` takes one replica alone, with a slow disk and no peer to ask, and cuts its power the moment that a snapshot is ready. It fails without the wait.
+
+## A full space, once more
+
+A device that sends one message at a time is stuck behind one that cannot be kept. Version 3.1.1 leaves two answers. A PUBACK drops a reading that we promise to keep, and none holds the device up. More room only puts the choice off, so its test stays marked.

@@ -98,3 +98,5 @@ We first suspected our own retries. Then the proxy counted each PUBLISH that fol
 | Remember released ids for clients whose ids have been rising | A device that wakes, counts from 1 again and sends the same values would lose readings. |
 | Send the PUBCOMP before the release is committed | It narrows the gap, but a death in between loses the next equal reading. |
 | Wait to see whether an older unreleased message is resent behind it | It rests on the client's order, and does nothing for a client with one in flight. |
+
+**A resend that meets an equal reading.** A message is given a time, and its node dies. In one history its row was saved. In the other it was not, but a reading with that very time of its own, and the same key and value, was. The session and the partition hold the same bytes, and the counts would have to be 1 and 2. Storing each row's sender would part them, but not mend it: in the opposite order, the reading with its own time is a `duplicate` by the definition of identity.

@@ -480,6 +480,21 @@ class MqttSessionsTest {
     }
 
     @Test
+    void aRowThatGetsANewTimeIsNotCountedAsRefused() throws Exception {
+        leaveBeforeTheVerdict();
+        gateway.horizonMs = 30_000;
+        gateway.closedBeforeMs = 15_000;
+        resend("1,1");
+        assertThat(gateway.refusals.counts()).isEmpty();
+
+        publish(2, "meter", "2,1\n2,2\n3,x");
+        expect(MqttMessageType.PUBREC);
+        assertThat(gateway.refusals.counts())
+                .map(count -> count.kind().reason() + " " + count.count())
+                .containsExactly("conflict 1", "invalid 1");
+    }
+
+    @Test
     void everyResendOfAPartlyRefusedMessageIsToldWhy() throws IOException {
         for (int send = 0; send < 3; send++) {
             connect(false);

@@ -181,8 +181,14 @@ final class Parcel {
             Chunk chunk = rows.chunk();
             Arrival since = visit.mayBeSentAgain() ? visit.arrival() : Arrival.now(publisher.gateway);
             boolean prompt = queued && rows.allStamped();
-            Runnable lastCheck = () -> requireNoRowWasAhead(chunk.readings());
-            await(convoy.send(chunk, all -> publisher.save(topics, stream, all, since, prompt, lastCheck)));
+            await(convoy.send(
+                    chunk,
+                    all -> topics.targetOf(stream).thenCompose(target -> {
+                        requireNoRowWasAhead(chunk.readings());
+                        return rows.stamped()
+                                ? publisher.merger.attempt(target, all, prompt, since)
+                                : publisher.merger.save(target, all, prompt, since);
+                    })));
             convoy = Convoy.NONE;
         }
 
@@ -236,12 +242,19 @@ final class Parcel {
 
         private void settle(Verdicts verdicts) {
             Verdicts all = rows.settle(verdicts, attemptAtLarge, visit.publication());
-            if (all != null) {
-                finish(all.refused() > 0 ? Refusal.of(stream.name(), all) : null);
-                return;
+            if (all == null) {
+                attemptAtLarge = false;
+                retry(0, this::stampAndSend, tooSlow());
+            } else if (all.refused() == 0) {
+                finish(null);
+            } else if (rows.stamped()) {
+                var _ = publisher
+                        .merger
+                        .countRefused(stream.id(), all)
+                        .thenRunAsync(() -> finish(Refusal.of(stream.name(), all)), visit.loop());
+            } else {
+                finish(Refusal.of(stream.name(), all));
             }
-            attemptAtLarge = false;
-            retry(0, this::stampAndSend, tooSlow());
         }
 
         private void stampAgain() {

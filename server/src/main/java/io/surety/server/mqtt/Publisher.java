@@ -4,12 +4,9 @@ import io.surety.api.Gateway;
 import io.surety.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdicts;
 import io.surety.server.kept.KeptMessage;
-import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
-import io.surety.server.text.Chunk;
 import java.util.concurrent.CompletableFuture;
 
 /** The way from messages to streams, which all of a node's connections share. Thread-safe. */
@@ -41,15 +38,6 @@ final class Publisher {
 
     boolean anyMappingStamps() {
         return topicsOf(gateway.streams()).anyStamps;
-    }
-
-    /** @param lastCheck runs once the route is known, and throws if the rows must not leave */
-    CompletableFuture<Verdicts> save(
-            Topics known, StreamsView.Stream stream, Chunk chunk, Arrival arrival, boolean prompt, Runnable lastCheck) {
-        return known.targetOf(stream).thenCompose(target -> {
-            lastCheck.run();
-            return merger.save(target, chunk, prompt, arrival);
-        });
     }
 
     /** Counts a message that a stream refuses whole. */

@@ -17,6 +17,7 @@ import io.surety.server.text.Chunk;
 import io.surety.server.watch.MeteredGateway;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -88,6 +89,9 @@ public final class Merger {
     /** For an unsent batch, the first arrival of a send that had a row in the future. */
     private final IdentityHashMap<MergedBatch, Arrival> aheadSince = new IdentityHashMap<>();
 
+    /** For an unsent batch, the rows that came from {@link #attempt}. */
+    private final IdentityHashMap<MergedBatch, BitSet> tentativeRows = new IdentityHashMap<>();
+
     /** The loop must be one thread. Futures complete on it. */
     public Merger(MeteredGateway gateway, ScheduledExecutorService loop) {
         this.gateway = gateway;
@@ -116,26 +120,45 @@ public final class Merger {
      * @param prompt whether to send as soon as the partition's last batch is answered, and to fail as soon as one batch has
      */
     public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
+        return judge(target, chunk, prompt, arrival, false)
+                .thenCompose(all -> gateway.countRefused(target.route().id(), chunk.invalid())
+                        .thenApply(_ -> all));
+    }
+
+    /** The same for rows that may be saved under another time if they are refused. {@link #countRefused} must follow the last. */
+    public CompletableFuture<Verdicts> attempt(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
+        return judge(target, chunk, prompt, arrival, true);
+    }
+
+    /** Their sender is answered after the future. */
+    public CompletableFuture<?> countRefused(long streamId, Verdicts last) {
+        return gateway.countRefused(
+                streamId,
+                last.runs().stream().filter(run -> run.verdict().refused()).toList());
+    }
+
+    private CompletableFuture<Verdicts> judge(
+            Target target, Chunk chunk, boolean prompt, Arrival arrival, boolean tentative) {
         // A node tries a message again after other failures, so it must hear if any of its batches was sent back.
         Send send = new Send(chunk.readings().size(), prompt);
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
-        enqueue(target, chunk.readings(), send, prompt ? Pace.PROMPT : Pace.GATHERED, arrival);
-        return send.future.thenCompose(judged -> {
+        enqueue(target, chunk.readings(), send, prompt ? Pace.PROMPT : Pace.GATHERED, arrival, tentative);
+        return send.future.thenApply(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
-            Verdicts all = verdicts.build(chunk.rows());
-            return gateway.countRefused(target.route().id(), chunk.invalid()).thenApply(_ -> all);
+            return verdicts.build(chunk.rows());
         });
     }
 
     /** For rows that are answered a batch at a time, on the loop. They must not change until all are. It returns at once. */
     public void save(Target target, ReadingBatch readings, Sender sender, Pace pace, Arrival arrival) {
-        loop.execute(() -> enqueue(target, readings, sender, pace, arrival));
+        loop.execute(() -> enqueue(target, readings, sender, pace, arrival, false));
     }
 
-    private synchronized void enqueue(Target target, ReadingBatch readings, Sender send, Pace pace, Arrival arrival) {
+    private synchronized void enqueue(
+            Target target, ReadingBatch readings, Sender send, Pace pace, Arrival arrival, boolean tentative) {
         Arrival aheadAt = arrival.anyRowWasAhead(target.route().id(), readings) ? arrival : null;
         int maxRows = Frame.maxRows(readings.schema());
         @Nullable
@@ -157,6 +180,9 @@ public final class Merger {
                     aheadSince.merge(batch, aheadAt, (one, other) -> one.atNs() - other.atNs() < 0 ? one : other);
                 }
             }
+            if (tentative) {
+                tentativeRows.computeIfAbsent(batch, _ -> new BitSet()).set(batch.size());
+            }
             batch.add(send, readings, row);
         }
     }
@@ -169,6 +195,7 @@ public final class Merger {
     private void sendNext(Partition partition) {
         MergedBatch batch;
         Waited waited;
+        BitSet tentative;
         long nextNs;
         boolean mayBeOvertaken;
         boolean laneEnds;
@@ -181,6 +208,7 @@ public final class Merger {
             batch = lane.unsent.remove();
             Arrival aheadAt = aheadSince.remove(batch);
             waited = aheadAt == null ? null : new Waited.InNode(aheadAt.streams(), false);
+            tentative = Objects.requireNonNullElseGet(tentativeRows.remove(batch), BitSet::new);
             lane.expectedRows = batch.size();
             Pace pace = lane.pace;
             nextNs = System.nanoTime() + (pace != Pace.GATHERED || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
@@ -193,8 +221,8 @@ public final class Merger {
         }
         CompletableFuture<Boolean> turnOver =
                 laneEnds ? new CompletableFuture<>() : nextTurn(partition, nextNs, mayBeOvertaken);
-        var _ = Failures.attempt(
-                        () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode(), waited))
+        var _ = Failures.attempt(() -> gateway.ingest(
+                        partition.streamId(), partition.number(), batch.readings.encode(), waited, tentative))
                 .whenCompleteAsync(
                         (verdicts, thrown) -> {
                             turnOver.complete(true);

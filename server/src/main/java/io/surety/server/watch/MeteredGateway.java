@@ -27,6 +27,8 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -65,7 +67,7 @@ public final class MeteredGateway implements Gateway {
                 .register(registry);
     }
 
-    /** Rows that this node refused itself, and so never reached a partition. Their sender is answered after the future. */
+    /** Rows that this node refused itself, or that were tentative. Their sender is answered after the future. */
     public CompletableFuture<Boolean> countRefused(long streamId, List<Verdicts.Run> runs) {
         runs.forEach(run -> readings.labelValues(run.verdict().wireName()).inc(run.size()));
         node.refusals().countReadings(streamId, runs);
@@ -73,13 +75,19 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return ingest(streamId, partition, batch, waited, new BitSet(0));
+    }
+
+    /** Leaves the refusals of tentative rows to {@link #countRefused}, since they need not be final. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
+    public CompletableFuture<Verdicts> ingest(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited, BitSet tentative) {
         long startedNs = System.nanoTime();
         return node.ingest(streamId, partition, batch, waited)
                 .handle((verdicts, thrown) -> thrown == null
-                        ? count(streamId, verdicts, 0, startedNs).thenApply(_ -> verdicts)
-                        : countFailure(streamId, thrown, startedNs)
+                        ? count(streamId, verdicts, 0, tentative, startedNs).thenApply(_ -> verdicts)
+                        : countFailure(streamId, thrown, tentative, startedNs)
                                 .thenCompose(_ -> CompletableFuture.<Verdicts>failedFuture(thrown)))
                 .thenCompose(counted -> counted);
     }
@@ -90,24 +98,33 @@ public final class MeteredGateway implements Gateway {
                 : CompletableFuture.completedFuture(true);
     }
 
-    private CompletableFuture<Boolean> countFailure(long streamId, Throwable thrown, long startedNs) {
+    private CompletableFuture<Boolean> countFailure(long streamId, Throwable thrown, BitSet tentative, long startedNs) {
         unanswered.inc();
         return (thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof SentBackException partly
-                ? count(streamId, partly.verdicts(), partly.rows().size(), startedNs)
+                ? count(streamId, partly.verdicts(), partly.rows().size(), tentative, startedNs)
                 : CompletableFuture.completedFuture(true);
     }
 
     /** Senders are answered after the future. */
-    private CompletableFuture<Boolean> count(long streamId, Verdicts verdicts, int sentBack, long startedNs) {
-        node.refusals().countReadings(streamId, verdicts.runs());
+    private CompletableFuture<Boolean> count(
+            long streamId, Verdicts verdicts, int sentBack, BitSet tentative, long startedNs) {
         acknowledgement.observe(Unit.nanosToSeconds(System.nanoTime() - startedNs));
         for (Verdict verdict : Verdict.values()) {
             int count = verdicts.count(verdict) - (verdict == Verdict.SAVED ? sentBack : 0);
-            if (count > 0) {
+            if (count > 0 && !verdict.refused()) {
                 readings.labelValues(verdict.wireName()).inc(count);
             }
         }
-        return savedIfAnyIn(verdicts.runs());
+        List<Verdicts.Run> refused = new ArrayList<>();
+        for (Verdicts.Run run : verdicts.runs()) {
+            int left = tentative.isEmpty()
+                    ? 0
+                    : tentative.get(run.first(), run.last() + 1).cardinality();
+            if (run.verdict().refused() && left < run.size()) {
+                refused.add(new Verdicts.Run(run.first(), run.last() - left, run.verdict(), run.detail()));
+            }
+        }
+        return refused.isEmpty() ? CompletableFuture.completedFuture(true) : countRefused(streamId, refused);
     }
 
     @Override
