@@ -9,3 +9,4 @@
 Waiving nothing when the removed node held nothing would have cured this case. But the race would have stayed after every real loss.
 
 **Test.** `PlannedRemovalTest` lets a join leap at 30 moments between two looks. It failed at the first leap.
+The finder's script then passed, under manual clocks and under a wall clock.

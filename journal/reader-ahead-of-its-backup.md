@@ -9,3 +9,5 @@
 **Fix.** Derived streams are captured before the control group. They may now be behind the marks, so they are no longer held to the slides that their tasks have counted: they derive those again. A check and a retry was the other choice, but a busy cluster would never pass it. Backups that 0.3.0 took keep the fault.
 
 **Test.** `RestoredGraphTest.aReaderHasTheRowsThatItsInputEndsUpWith` checks the outcome, but passes with the old order too, so it does not yet meet the race. The case on real nodes passed once.
+
+Three later tries did not meet it either: readings that come late, so that a result changes when it is decided again; 80 ms between nodes; and 1.2 s between the operator's steps, which was a wrong guess, since one step takes all the snapshots.

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A label's coverage is held against the share of the true rows that its result has. */
@@ -51,6 +52,24 @@ class CoverageOfRowsTest {
         endTheSilenceAfter(10);
 
         assertThat(partialResults("few", 20)).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only their readings would tell whether silent homes have rows",
+            withExceptions = AssertionError.class)
+    void butNoneThatItsFilterLeavesOut() {
+        fleet.start();
+        fleet.silent = home -> home < 20;
+        fleet.run(10);
+        fleet.apply(3, """
+                  some:
+                    sql: SELECT home, SUM(load) AS total FROM $rows WHERE home >= 10 GROUP BY window_end, home
+                    contract: {ceiling: 4s, fallback: {min_coverage: 0.75}}
+                """);
+        endTheSilenceAfter(10);
+
+        assertThat(partialResults("some", 50)).isNotEmpty();
     }
 
     @Test
