@@ -10,7 +10,7 @@
 
 The gap needs a start. The controller now commits, for every stream, a slide that all its partitions have closed on enough disks. It was working that out already, for the floors. A copy that ends before it is found by `LostSlides`, as before.
 
-At first that slide outlived a start of the whole cluster. `RestoreTest` then showed that a stream on copied directories of different ages could never go on, even once its tasks were deleted. Such a start now forgets it, and until the next survey a gap would begin earlier.
+At first that slide outlived a start of the whole cluster. `RestoreTest` then showed that a stream on copied directories of different ages could never go on, even once its tasks were deleted. Such a start now forgets it, and until the next survey a gap would begin earlier. It keeps one that a removal has waived: the last control node often starts just then, and `LongLagTest` got a gap over all its retained history.
 
 **The same mistake, twice more.**
 

@@ -15,3 +15,5 @@ Two tries hung, since nobody could found the children. First they were placed on
 Nodes drop their computed rows only if they had seen a later control *state*. A survivor that missed only decisions, so under 2 s, is not tested.
 
 **Test.** `LaggingSurvivorTest`, where a copy must equal its input.
+
+The untested case [was a bug](rows-of-a-lost-decision.md).

@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.platform.sim.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,11 +49,22 @@ class RandomRemovalsTest {
         List<Integer> nodes =
                 new ArrayList<>(IntStream.range(0, grid.cluster.size()).boxed().toList());
         Collections.shuffle(nodes, random);
-        if (random.nextInt(4) > 0) {
-            grid.cluster.machine(nodes.get(0)).kill();
+        SimulatedMachine third = grid.cluster.machine(nodes.get(0));
+        switch (random.nextInt(5)) {
+            case 0, 1 -> third.kill();
+            case 2, 3 -> grid.simulation.network().isolate(third.address());
+            default -> {}
         }
-        grid.run(random.nextInt(15));
-        long removedAt = TwoLostNodes.loseAndRecover(grid, nodes.get(0), nodes.get(1), nodes.get(2));
+        grid.simulation.runFor(random.nextInt(random.nextBoolean() ? 2_000 : 15_000));
+        grid.simulation.schedule(100, grid.simulation.network()::healAll);
+        // The first three nodes are the control nodes.
+        boolean removedFirst = grid.cluster.size() == 5 && nodes.get(1) > 2 && random.nextBoolean();
+        long removedAt = now(grid) + TwoLostNodes.REMOVAL_AFTER_SECONDS;
+        if (removedFirst) {
+            TwoLostNodes.loseAndRemoveFirst(grid, nodes.get(0), nodes.get(1), nodes.get(2));
+        } else {
+            TwoLostNodes.loseAndRecover(grid, nodes.get(0), nodes.get(1), nodes.get(2));
+        }
         long healedAt = rewriteTables(grid);
         grid.run(15);
 

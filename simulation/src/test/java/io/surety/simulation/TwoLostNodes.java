@@ -5,23 +5,25 @@ import java.util.stream.IntStream;
 
 /** The manual's steps for two machines that are lost for good. */
 final class TwoLostNodes {
+    static final int REMOVAL_AFTER_SECONDS = 10;
+
     private TwoLostNodes() {}
 
-    /** Returns the epoch second in which the removal was asked for. */
-    static long loseAndRecover(Grid grid, int lagging, int emptied, int removed) {
+    static void loseAndRecover(Grid grid, int lagging, int emptied, int removed) {
         lose(grid, emptied, removed);
-        supervise(grid, removed, 10);
-        long removedAt = grid.simulation.nowMs() / 1000;
+        supervise(grid, removed, REMOVAL_AFTER_SECONDS);
         grid.simulation.await(grid.cluster.gateway(lagging).removeNode(grid.cluster.id(removed)));
         supervise(grid, removed, 10);
         grid.cluster.awaitServing();
-        return removedAt;
     }
 
     /** The steps in the other order, which needs a controller. Returns what the removal said might be lost. */
     static List<String> loseAndRemoveFirst(Grid grid, int lagging, int emptied, int removed) {
         lose(grid, emptied, removed);
-        grid.run(10);
+        if (!grid.cluster.machine(lagging).isUp()) {
+            grid.cluster.restart(lagging);
+        }
+        grid.run(REMOVAL_AFTER_SECONDS);
         List<String> warnings = grid.simulation.await(
                 grid.cluster.gateway(lagging).removeNodes(List.of(grid.cluster.id(removed)), false));
         supervise(grid, removed, 10);

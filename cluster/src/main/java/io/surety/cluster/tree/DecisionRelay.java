@@ -91,7 +91,11 @@ public final class DecisionRelay {
     }
 
     private CompletableFuture<Span> share(Request request) {
-        return reads.join(request.read, () -> fetch(request.read, request.hash));
+        return reads.join(request.read, () -> {
+            CompletableFuture<Span> fetched = fetch(request.read, request.hash);
+            loop.when(fetched, span -> control.decisionsRead().note(request.read.feed, span.through()), _ -> {});
+            return fetched;
+        });
     }
 
     private CompletableFuture<Span> fetch(Read read, long hash) {

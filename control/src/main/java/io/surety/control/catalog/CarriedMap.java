@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Joins the state in a surviving control log to a later map, which says where the readings are. The marks stay the log's,
@@ -15,6 +17,18 @@ import java.util.TreeMap;
  */
 public final class CarriedMap {
     private CarriedMap() {}
+
+    /** The state to draft on. Its own marks of globals and results trail the log by a survey. */
+    public static ControlState markingAllDecided(ControlState logged, ToLongFunction<FeedId> decidedThrough) {
+        SortedMap<String, Mark> marks = new TreeMap<>(logged.marks());
+        for (TaskEntry task : logged.map().tasks()) {
+            for (FeedId feed : List.of(FeedId.globals(task.id()), FeedId.results(task.id()))) {
+                marks.computeIfPresent(
+                        feed.family(), (_, mark) -> mark.advance(Long.MIN_VALUE, decidedThrough.applyAsLong(feed)));
+            }
+        }
+        return logged.withMarks(marks);
+    }
 
     public static Draft draft(
             ControlState logged, ControlState newest, List<String> lost, List<String> losing, long nowMs) {
@@ -35,6 +49,7 @@ public final class CarriedMap {
                 nowMs);
         draft.skipVersionsThrough(newest.version());
         draft.setUnreachable(lost);
+        draft.setLastDecided(lastDecided(draft));
         if (newest.version() > logged.version()) {
             // A partition that has logged a later time takes nothing until its clock is there again.
             newest.clocks().forEach(draft::setClock);
@@ -61,6 +76,17 @@ public final class CarriedMap {
         }
         Rewinds.ofAllReaders(draft);
         return draft;
+    }
+
+    private static SortedMap<String, Long> lastDecided(Draft draft) {
+        SortedMap<String, Long> decided = new TreeMap<>();
+        for (TaskEntry task : draft.map().tasks()) {
+            Stream.of(FeedId.globals(task.id()), FeedId.results(task.id()))
+                    .filter(draft::hasMark)
+                    .forEach(feed ->
+                            decided.put(feed.family(), draft.markOf(feed).safe()));
+        }
+        return decided;
     }
 
     private static boolean canGoOn(Draft draft, VertexEntry vertex) {

@@ -139,6 +139,10 @@ public record ControlState(
                 webhooks.stream().map(WebhookEntry::definition).toList());
     }
 
+    ControlState withMarks(SortedMap<String, Mark> others) {
+        return new ControlState(version, map, clocks, others, attendance, settled, closed, webhooks);
+    }
+
     /** With another cluster's nodes, on whose disks nothing has been seen yet. */
     ControlState with(ClusterMap other) {
         return new ControlState(version, other, clocks, marks, Attendance.FULL, settled, new TreeMap<>(), webhooks);

@@ -46,6 +46,8 @@ public final class Draft {
     private final List<String> draining;
     private final List<Resumption> resumptions;
     private List<String> unreachable = List.of();
+    private SortedMap<String, Long> lastDecided = new TreeMap<>();
+    private long backfillSlides;
     private Map<String, NodeSize> sizes = Map.of();
     private Attendance attendance;
     private Redundancy redundancy;
@@ -146,16 +148,16 @@ public final class Draft {
         resumptions.removeIf(drafted -> drafted.token().number() == token.number());
         // A map that was carried over to an older log lists some that the log never reached.
         resumptions.replaceAll(listed -> listed.afterVersion() > base.version()
-                ? new Resumption(listed.token(), base.version(), safe, byRemoval)
+                ? new Resumption(listed.token(), base.version(), safe, byRemoval, lastDecided)
                 : listed);
-        resumptions.add(new Resumption(token, base.version(), safe, byRemoval));
+        resumptions.add(new Resumption(token, base.version(), safe, byRemoval, lastDecided));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
         interruptLoads();
         if (!byRemoval) {
             // The whole cluster may have been stopped, and the first nodes to stop are not lost for that.
             attendance = attendance.withDown(Set.of(), clusterTimeMs);
-            // Its partitions may have been put back to earlier copies, on purpose.
-            closed.clear();
+            // Its partitions may have been put back to earlier copies, on purpose. What a removal waived stops none.
+            closed.entrySet().removeIf(seen -> seen.getValue() > backups.waivedThrough(seen.getKey()));
         }
     }
 
@@ -387,6 +389,20 @@ public final class Draft {
                 feed.family(),
                 new Mark(floor, safe),
                 (old, _) -> old.advance(Math.min(floor, backups.highestFloor(feed.family())), safe));
+    }
+
+    /** See {@link Resumption#decided}. */
+    void setLastDecided(SortedMap<String, Long> byFamily) {
+        lastDecided = byFamily;
+    }
+
+    /** How far in the past the live tasks that it adds begin, if their input reaches there. */
+    long backfillSlides() {
+        return backfillSlides;
+    }
+
+    void setBackfillSlides(long slides) {
+        backfillSlides = slides;
     }
 
     /** See {@link ControlState#closed}. */

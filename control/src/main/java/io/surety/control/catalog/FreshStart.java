@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import io.surety.api.Webhooks;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;
@@ -34,11 +35,31 @@ public final class FreshStart {
 
     /** Adds some tasks anew, with their readers and webhooks, so that they begin at the first window that is still whole. */
     static void restart(Draft draft, List<TaskEntry> tasks, String cause) {
-        ClusterMap before = draft.map();
-        Manifest declared = draft.state().manifest();
+        ControlState before = draft.state();
+        Manifest declared = before.manifest();
+        long backfill =
+                tasks.stream().mapToLong(task -> retainedSlides(draft, task)).reduce(0, Math::max);
         tasks.forEach(task -> CatalogEdits.deleteTask(draft, task, cause));
+        draft.setBackfillSlides(backfill);
         CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
-        TaskStop.carryLasting(before, draft);
+        draft.setBackfillSlides(0);
+        TaskStop.carryLasting(before.map(), draft);
+        // Their receivers have had the earlier results.
+        for (WebhookEntry old : before.webhooks()) {
+            long owed = old.duty().cursor().owedFrom();
+            draft.webhook(old.name())
+                    .filter(fresh -> fresh.duty().cursor().owedFrom() < owed)
+                    .ifPresent(fresh -> draft.put(fresh.at(Webhooks.Cursor.before(owed), fresh.node())));
+        }
+    }
+
+    /** How far back a live task's results reach, with those that it owes. */
+    private static long retainedSlides(Draft draft, TaskEntry task) {
+        FeedId results = FeedId.results(task.id());
+        return draft.map().stream(task.streamId())
+                .filter(stream -> stream.definition().wallClock() && draft.hasMark(results))
+                .map(stream -> draft.dueThrough(stream) - draft.markOf(results).floor())
+                .orElse(0L);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
@@ -15,17 +16,20 @@ import java.util.stream.IntStream;
  * @param afterVersion the version that it went on from
  * @param safe the safe marks of the counts and rows at that version, by their owner's id
  * @param byRemoval whether an operator has declared that whatever came after that version is given up
+ * @param decided by feed family, where the globals and results ended, if later ones may have been lost while nodes ran
  */
 public record Resumption(
         Token token,
         long afterVersion,
         SortedMap<Long, Long> safe,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean byRemoval) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean byRemoval,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, Long> decided) {
     private static final int KEPT_LATEST = 16;
 
     /** One that was stored in format 4 has no token. */
     public Resumption {
         token = Objects.requireNonNullElse(token, Token.NONE);
+        decided = Objects.requireNonNullElseGet(decided, TreeMap::new);
     }
 
     public static Token lastOf(ClusterMap map) {
@@ -68,7 +72,7 @@ public record Resumption(
     }
 
     public Resumption withoutMarks() {
-        return new Resumption(token, afterVersion, new TreeMap<>(), byRemoval);
+        return new Resumption(token, afterVersion, new TreeMap<>(), byRemoval, new TreeMap<>());
     }
 
     /** The latest, and for each node the first since it joined, which it is judged by however long it stays away. */

@@ -41,9 +41,7 @@ final class Starts {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         long blocksFloor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
         long after = stream.definition().wallClock()
-                ? Math.max(
-                        stream.origin(),
-                        stream.timetable().dueThrough(draft.clusterTimeMs()) - leadOf(draft.map(), task))
+                ? Math.max(stream.origin(), stream.timetable().dueThrough(draft.clusterTimeMs()) - leadOf(draft, task))
                 : stream.origin();
         KeyedPlan keyed = task.plan().keyed();
         if (keyed != null) {
@@ -92,11 +90,16 @@ final class Starts {
         return first;
     }
 
+    /** How far in the past a live task begins. */
+    static long leadOf(Draft draft, TaskEntry task) {
+        return draft.backfillSlides() + leadOfInner(draft.map(), task);
+    }
+
     /**
      * How far in the past a live inner task begins, if readings are retained. Whatever reads its results starts at the
      * second of them, so each level of a query would otherwise cost its task a result.
      */
-    static long leadOf(ClusterMap map, TaskEntry task) {
+    private static long leadOfInner(ClusterMap map, TaskEntry task) {
         StreamDefinition stream = map.stream(task.streamId()).orElseThrow().definition();
         String clock = stream.derivation() == null
                 ? stream.name()

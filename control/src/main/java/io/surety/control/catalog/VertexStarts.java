@@ -71,7 +71,7 @@ public final class VertexStarts {
         }
         long longestWindow = new Graph(map)
                 .readersOf(entry.vertex().asSource()).stream()
-                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()) + Starts.leadOf(map, task))
+                        .mapToLong(task -> GlobalWindow.longestSeconds(task.plan()) + Starts.leadOf(draft, task))
                         .max()
                         .orElse(0);
         return draft.dueThrough(beside) - longestWindow;

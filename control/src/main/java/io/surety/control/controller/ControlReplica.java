@@ -8,6 +8,7 @@ import io.surety.control.ControlMachine;
 import io.surety.control.ControlSnapshot;
 import io.surety.control.HeldSlides;
 import io.surety.control.catalog.Backups;
+import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.KeptEntry;
@@ -285,7 +286,9 @@ public final class ControlReplica {
         if (orderedInTerm != term) {
             orderedInTerm = term;
             ControlState.Update update = order.applyTo(
-                    state(), bestTimeMs(), links.platform().random().nextLong());
+                    CarriedMap.markingAllDecided(state(), machine::decidedThrough),
+                    bestTimeMs(),
+                    links.platform().random().nextLong());
             Runnable again = () -> {
                 orderedInTerm = 0;
                 leaderChanged();

@@ -5,6 +5,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Resumption;
+import io.surety.control.catalog.Token;
 import io.surety.control.lineage.JoinCalls;
 import io.surety.control.lineage.Joining;
 import io.surety.control.removal.Order;
@@ -59,6 +60,7 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     private final Removals removals;
     private final Recovery recovery;
     private final Joining joining;
+    private final DecisionsRead decisionsRead = new DecisionsRead();
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
@@ -126,6 +128,10 @@ public final class ControlView implements FeedDirectory, Joining.Control {
     @Override
     public boolean joined() {
         return state.version() >= joinVersion;
+    }
+
+    public DecisionsRead decisionsRead() {
+        return decisionsRead;
     }
 
     /** Whether a version is so late that no earlier run can have acted on it. */
@@ -390,17 +396,24 @@ public final class ControlView implements FeedDirectory, Joining.Control {
 
     private void adopt(ControlState.Update update) {
         if (!halting && update.version() > state.version()) {
-            if (joined()
-                    && update.map() != null
-                    && Resumption.lacks(update.map(), Resumption.lastOf(map()), state.version())) {
+            if (joined() && update.map() != null && hasSeenMoreThan(update.map())) {
                 haltKnowing(update.map().removed());
                 return;
             }
             state = state.apply(update);
+            decisionsRead.follow(state.marks().keySet());
             links.rpc().askLast(state.attendance().cold());
             tree.publish(state);
             changed();
         }
+    }
+
+    private boolean hasSeenMoreThan(ClusterMap newer) {
+        Token seen = Resumption.lastOf(map());
+        return Resumption.lacks(newer, seen, state.version())
+                || Resumption.following(seen, newer)
+                        .filter(decisionsRead::anyLostAt)
+                        .isPresent();
     }
 
     /** At its next start the control group would otherwise wait for the very node whose removal took it back. */
