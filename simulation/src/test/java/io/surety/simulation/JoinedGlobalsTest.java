@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A further join leaves a result's globals as they were. */
 class JoinedGlobalsTest {
@@ -48,8 +52,28 @@ class JoinedGlobalsTest {
                 FLEET + " JOIN loads AS k ON k.window_end = l.window_end AND k.home = l.home WHERE l.own > m"
             })
     void anUnreadGlobalThatDividesByZeroFailsNothing(String joins) {
+        assertFailsNothing("SUM(100 / plug)", joins);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the sum is a column of the join's input", withExceptions = AssertionError.class)
+    void norDoesOneThatOverflows() {
+        long timeMs = grid.simulation.nowMs() + 6_000;
+        grid.simulation.schedule(
+                6_000,
+                () -> grid.send(
+                        "readings",
+                        Stream.of(100L, 101L)
+                                .map(home -> Map.<String, Object>of(
+                                        "ts", timeMs, "home", home, "plug", 0L, "a", Long.MAX_VALUE))
+                                .toList()));
+
+        assertFailsNothing("SUM(a)", FLEET + TABLE);
+    }
+
+    private void assertFailsNothing(String aggregate, String joins) {
         grid.declare("partitions: 3");
-        String failing = QUERY.replace("COUNT(*)", "SUM(100 / plug)");
+        String failing = QUERY.replace("COUNT(*)", aggregate);
         add("plain", failing + FLEET);
         add("joined", failing + joins);
         grid.goLive();
