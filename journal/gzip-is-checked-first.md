@@ -19,3 +19,5 @@
 Most gzipped pipes are `cat` or a download, and end at once. `ReadAhead` holds such a pipe in memory for a fifth of the lateness, between 0.2 and 10 s, and up to 64 MB. If it has ended by then, it is checked as a file is (`LoadTest.norOfAPipe`).
 
 **Cost.** A live gzipped pipe's first rows wait that long. One that is cut off within that time now saves nothing, as a cut file does.
+
+**Zeros at the end.** An independent test found that such a file loads nothing, and exits with 1. That stays: a crash leaves zeros in place of a file's last members, and their rows would be lost in silence. `gzip -dc` reads it.
