@@ -100,3 +100,7 @@ We first suspected our own retries. Then the proxy counted each PUBLISH that fol
 | Wait to see whether an older unreleased message is resent behind it | It rests on the client's order, and does nothing for a client with one in flight. |
 
 **A resend that meets an equal reading.** A message is given a time, and its node dies. In one history its row was saved. In the other it was not, but a reading with that very time of its own, and the same key and value, was. The session and the partition hold the same bytes, and the counts would have to be 1 and 2. Storing each row's sender would part them, but not mend it: in the opposite order, the reading with its own time is a `duplicate` by the definition of identity.
+
+## In the audit
+
+`audit contracts --script sessions` has eight meters send equal pulses with one packet id, and lose a tenth of their answers, through cuts, pauses and losses of power. Seeds 1 to 3 ran on three cores, with only the first compiler: 25 faults, 4,173 pulses and 608 resends, and each pulse counted once. That is too few runs to put it in CI.

@@ -31,3 +31,17 @@ Take a meter with a PUBREC for id 1. In one history it is welcomed with a Clean 
 With no such mapping, a clean client is still welcomed at once and its ending owed. To lose a reading now takes a mapping that is removed, a node that dies before it has paid, and the mapping's return.
 
 **Tests.** `aCleanStartIsAcceptedOnlyOnceEveryNodeWouldKnowOfIt` failed before. The tests of an early welcome now run with no such mapping. The first script and its control pass.
+
+## What that wait costs
+
+Five nodes were to survive one loss. In each row, 50 clean clients connected and sent a reading with its own time. These are single runs.
+
+| welcomed, and acknowledged, within 6 s | 0.3.0 | now |
+| --- | --- | --- |
+| one node killed, with or without an id | 50, 50 | 50, 50 |
+| two killed, with an id | 50, 27 | 35, 20 |
+| two killed, with no id | 50, 30 | 50, 30 |
+
+So it takes more losses than are survived. A client with no id was made to wait too, though it can have no session to end. It is now welcomed at once, and `aClientWithNoIdIsServedWhileTheSessionsAreDown` failed before. `soIsACleanClientWithAnId` is marked.
+
+The proof above covers only a node that reaches no majority at all. Here the control group was up, so a cure is possible. Each persistent client could first set a bit for its hash in the control state, and a clean one whose bit is clear need not wait. That was not built: it needs a new control format, and bits for the sessions that 0.3.0 left.
