@@ -78,8 +78,7 @@ class TightChangesTest {
         assertThat(cluster.status(2).reasons()).anyMatch(reason -> reason.contains("to fit this node's heap"));
 
         tight.advance("meters", 7_200);
-        // Spills come back slowly while a replica has no heap free.
-        tight.run(70);
+        tight.run(30);
         tight.advance("meters", 7_201);
         tight.run(20);
         assertThat(cluster.status(2).reasons()).isEmpty();
@@ -99,6 +98,15 @@ class TightChangesTest {
         tight.advance("meters", 7_201);
         tight.homes.run(5);
         tight.send("meters", 7_201, 0, 10);
+    }
+
+    @Test
+    void whileItWaitsTheOthersSaveNewKeys() {
+        TightCluster tight = new TightCluster(6, 1L << 30, 1);
+        returnSmallAfter(tight, 300_000);
+
+        tight.send("meters", 1, 300_000, 20_000);
+        tight.run(5);
     }
 
     /** No spill takes keys off the heap. */

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class ClusterContext implements PartitionContext {
 
     private final Links links;
     private final PartitionHeap.Account heap;
+    private final Supplier<List<String>> waitingForHeap;
     private final int number;
     private final BatchQueue batches;
     private final AwaitedSlides awaited;
@@ -49,6 +51,14 @@ final class ClusterContext implements PartitionContext {
     private StreamEntry stream;
     private List<Terms> terms;
     private long blocksFloor;
+    /** A replica that takes no entries has no say in their size, like one that is down. */
+    private List<String> takers() {
+        List<String> waiting = waitingForHeap.get();
+        return waiting.isEmpty()
+                ? hosts
+                : hosts.stream().filter(host -> !waiting.contains(host)).toList();
+    }
+
     private long knownClosed;
     private long followedVersion = -1;
     private List<String> hosts = List.of();
@@ -61,6 +71,7 @@ final class ClusterContext implements PartitionContext {
     ClusterContext(
             Links links,
             PartitionHeap.Account heap,
+            Supplier<List<String>> waitingForHeap,
             ControlState state,
             StreamEntry stream,
             int number,
@@ -72,6 +83,7 @@ final class ClusterContext implements PartitionContext {
         this.batches = batches;
         this.awaited = new AwaitedSlides(links.platform().clock());
         this.heap = heap;
+        this.waitingForHeap = waitingForHeap;
         this.number = number;
         this.links = links;
         this.state = state;
@@ -178,7 +190,7 @@ final class ClusterContext implements PartitionContext {
     @Override
     public Room room(int keys) {
         followMap();
-        PartitionHeap.Amount most = heap.allowance(hosts);
+        PartitionHeap.Amount most = heap.allowance(takers());
         Room room = Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
         OptionalLong toArrive = heap.bytesToArriveAt(hosts);
         return toArrive.isEmpty()
@@ -189,7 +201,7 @@ final class ClusterContext implements PartitionContext {
     @Override
     public long shareOfFreeBytes() {
         followMap();
-        return heap.shareOfFreeBytes(hosts);
+        return heap.shareOfFreeBytes(takers());
     }
 
     @Override
@@ -224,7 +236,7 @@ final class ClusterContext implements PartitionContext {
     @Nullable
     String hostWithoutRoom(long moreBytes) {
         followMap();
-        return heap.hostWithoutRoom(hosts, moreBytes, priority);
+        return heap.hostWithoutRoom(takers(), moreBytes, priority);
     }
 
     long keyBytes() {

@@ -81,6 +81,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         this.context = new ClusterContext(
                 links,
                 account,
+                this::waitingForHeap,
                 services.control().state(),
                 stream,
                 index,
@@ -302,6 +303,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     @Override
     public long mostCachedBytes() {
         return services.partitionHeap().mostCachedBytes();
+    }
+
+    private List<String> waitingForHeap() {
+        return partition.group().status().waitingForHeap();
     }
 
     private void shrinkIfIdle() {

@@ -441,8 +441,10 @@ public final class BlockStore implements BlockSource {
         int flags = kinds == Kinds.ALL ? in.getCount(PLACING | WIDENED) : 0;
         spares.placing = (flags & PLACING) != 0;
         setNullable((flags & WIDENED) != 0 ? Column.readAll(in) : List.of());
-        keys = HashKeyTable.read(schema, hashSeed, in);
+        // The heap may not hold the old state beside the new.
         open.clear();
+        keys = new HashKeyTable(schema, hashSeed);
+        keys = HashKeyTable.read(schema, hashSeed, in);
         totals = new OpenTotals();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             long slide = in.getSigned();
