@@ -10,6 +10,11 @@
 2. It says so in its pulses, and is offered a new snapshot every 5 s. One that fits takes it past the entries, even those that its log already holds (`RaftCore.skipTo`). It keeps the later ones, which it may have acknowledged.
 3. Each beat says whether the follower is *needed*: the others, less any that are full, are no quorum. It then takes everything, as before. So nodes that all restart with less heap do not wait for each other.
 
+**What real nodes then showed.** One came back with 128 MB to 2,500,000 keys. 0.3.0 ran out of heap at once. The fix waited, but had two faults that the simulation had not shown.
+
+- The waiting node warned its leader that it had no heap free, so senders got 429 for as long as it waited, and spills came back at 128 kB a second. It would have done less harm dead. A leader now sizes no entry for a replica that takes none (`whileItWaitsTheOthersSaveNewKeys`).
+- In one run of three it ran out of heap later. Keeping the last key in use while the others expired repeated that: a snapshot priced each free id at a quarter of a key, and one takes nearly three quarters. That price is mended (`itTakesNoSnapshotWhoseFreeIdsDoNotFit`), and the old keys are dropped before the new are read.
+
 **What lost, on paper.**
 
 - *Holding entries back between the commit and the machine.* Snapshots and changes of leader share that queue, and a held snapshot keeps the node's turn from its other groups. A follower whose commit index lags is an ordinary thing.
@@ -23,4 +28,4 @@
 **Not mended.**
 
 - A node loads its own stored snapshot whatever its size, and so does a needed replica. Either can still run out of heap, which ends that node alone.
-- While a replica has no heap free, spills come back at 128 kB a second, even though it is waiting. In the test, a second of 1,200,000 readings took 50 s to close. Ignoring that replica would let the state grow, so that it never fitted.
+- While a replica that has caught up has no heap free, spills come back at 128 kB a second.

@@ -109,6 +109,22 @@ class TightChangesTest {
         tight.run(5);
     }
 
+    /** The ids of expired keys keep their places below one that is in use. */
+    @Test
+    void itTakesNoSnapshotWhoseFreeIdsDoNotFit() {
+        TightCluster tight = new TightCluster(7, 1L << 30, 1);
+        returnSmallAfter(tight, 340_000);
+
+        tight.advance("meters", 7_200);
+        tight.homes.simulation.runFor(200);
+        tight.send("meters", 7_201, 339_999, 1);
+        tight.run(30);
+        tight.advance("meters", 7_201);
+        tight.run(20);
+        assertThat(tight.homes.cluster.status(2).reasons())
+                .anyMatch(reason -> reason.contains("to fit this node's heap"));
+    }
+
     /** No spill takes keys off the heap. */
     private static void returnSmallAfter(TightCluster tight, int keys) {
         SimulatedCluster cluster = tight.homes.cluster;

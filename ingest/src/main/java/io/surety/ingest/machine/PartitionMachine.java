@@ -418,9 +418,11 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return Room.bytesOf(store.schema(), 0, occupancy.openWeight()) + occupancy.tableBytes();
     }
 
-    /** The same at every replica. */
+    /** The same at every replica. A free id weighs a quarter of a key, but takes up to three quarters of its heap. */
     private long neededBytes() {
-        return Room.bytesOf(store.schema(), store.keys().weight(), occupancy.openWeight()) + occupancy.tableBytes();
+        int freeIds = store.keys().idLimit() - store.keys().size();
+        return Room.bytesOf(store.schema(), store.keys().weight() + freeIds / 2, occupancy.openWeight())
+                + occupancy.tableBytes();
     }
 
     /** Does nothing at a replica that matches its leader. */
