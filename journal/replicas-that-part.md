@@ -25,6 +25,6 @@
 
 **Cost.** About 17 bytes an entry, a hash for each key that is added or freed, and one read of each recalled page at followers. A partition whose leader is the odd one stops until an operator chooses.
 
-**Tests.** `ReplicasAgreeTest`. Without the first part, three of its four seeds fail, at rounds 1, 31 and 109. Without the other two, its other three cases fail. The seeded simulation now compares partitions' outcomes at every entry through part 3. It does not yet compare whole states, or other groups, and has no small rooms, so it would not have found this bug.
+**Tests.** `ReplicasAgreeTest`. Without the first part, three of its four seeds fail, at rounds 1, 31 and 109. Without the other two, its other three cases fail. The seeded simulation now compares partitions' outcomes at every entry through part 3. `ReplicasAgree` also compares the whole states of partitions and of the control group at every eighth entry, and draws nothing at random. Those scenarios have too few keys for this bug, so `RandomBacklogsTest` puts the same check on a cluster with thousands, in small rooms. Without the first part, one of its three seeds fails, at entry 600. Sessions and kept messages are not compared.
 
 **Not mended.** Blocks that a parted replica of 0.3.0 has already written under the wrong keys stay wrong at that replica.

@@ -25,7 +25,7 @@ CASES = {
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m audit.leftovers", description="Upgrades faulty clusters.")
     parser.add_argument("--from", dest="old", required=True, help="the launcher of release 0.3.0")
-    parser.add_argument("--to", dest="new", default=SURETY, help="with 0.3.0 here too, every case must fail")
+    parser.add_argument("--to", dest="new", default=SURETY, help="the launcher to upgrade to")
     parser.add_argument("--only", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--out", type=Path, default=Path("target/audit") / time.strftime("%Y%m%d-%H%M%S"))
     parser.add_argument("--sandboxed", action="store_true", help=argparse.SUPPRESS)
