@@ -551,3 +551,31 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Repairs that broke queries which 0.3.0 answered](repairs-that-broke-queries.md)
 - [The sink refused good readings for a field that the stream ignores](sink-ignored-fields.md)
 - [What the first fixes cost, and what was left out](first-fixes-of-0.3.md)
+- [The end of a backlog was refused after a pause](a-backlog-in-two-parts.md)
+- [A new home lost one second of its backlog](a-new-home-at-an-early-close.md)
+- [A manual clock went back behind its partition](clock-behind-its-partition.md)
+- [A mapping's `set` saved `1.10` as `1.1`](constants-as-written.md)
+- [An expired ticket was told to come again for ever](expired-ticket.md)
+- [A task that began afresh skipped results whose readings were retained](fresh-start-skipped-results.md)
+- [Lost seconds had a `gap` only if some task had counted them](gap-from-lost-logs.md)
+- [A new stream kept a cleanly stopped node out](group-newer-than-a-clean-stop.md)
+- [A stalled node was excused as overloaded](heir-that-never-worked.md)
+- [A message that was kept as refused counted](kept-message-that-counted.md)
+- [Leaders resigned in turn around one overloaded voter](leaders-around-a-needed-voter.md)
+- [Upgrading clusters that have the faults of 0.3.0](leftovers-of-0.3.0.md)
+- [A live gzipped pipe held its rows back](live-gzip-held-its-rows.md)
+- [A task's own `window_time` was lost to its readers](own-column-named-window-time.md)
+- [A planned removal deleted healthy tasks](planned-removal-deleted-tasks.md)
+- [The record lost an absent node's refusals when their stream was deleted](refusals-of-a-deleted-stream.md)
+- [One value was rounded two ways in one query](repairs-that-missed-places.md)
+- [A result that was decided again as complete lacked rows](rows-of-a-lost-decision.md)
+- [After two lost machines, false rows stayed for good](rows-that-were-made-again.md)
+- [The record called saved readings `late`](saved-readings-counted-as-late.md)
+- [A session that had gone back swallowed a new reading](sessions-that-went-back.md)
+- [A task that shared a step skipped retained readings](shared-steps-and-history.md)
+- [The sink took binary Avro for JSON](sink-took-avro-for-json.md)
+- [A ranked row reached expired results, and a time as text was refused](sql-ranked-rows.md)
+- [Floats, arrays, JSON and series differed from PostgreSQL's](sql-values-as-text.md)
+- [A transform ignored the setting for nulls, and a default was saved](transform-that-ignores-nulls.md)
+- [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
+- [`results --until` in the past printed nothing](until-with-no-from.md)
