@@ -76,7 +76,13 @@ class OnceWrongClockTest extends Restoring {
     void aDiskFromBeforeManyStartsIsRefilled(int node) {
         start(1, 5);
         send(0, 2, 1);
-        withClockOff(0, HOUR_MS, this::restartCluster);
+        withClockOff(0, HOUR_MS, () -> {
+            // Any control node may win an election.
+            int starts = 0;
+            do {
+                restartCluster();
+            } while (!cluster.id(0).equals(cluster.status(1).controller()) && ++starts < 20);
+        });
         assertThat(cluster.status(1).controller()).isEqualTo(cluster.id(0));
         List<SimulatedDisk.Copy> old = backUp();
         cluster.simulation().await(cluster.gateway(1).drainNode(cluster.id(0), true));
