@@ -2,7 +2,7 @@
 
 An independent test of the Kafka sink wrote rows with times in whole seconds. A home that was deleted and written again within a second stayed deleted. One that was written and then deleted stayed. Neither had a dead letter.
 
-**It is [mended in part](#a-copy-beside-the-change).** The first fix was built, mended once and taken out. Its last form is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change).
+**It is open.** Two fixes were built and taken out. The last form of the first is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change). [The second](#a-copy-beside-the-change) is `TableOrder` in `b1413460`.
 
 **Cause.** A table goes by times. A row has its own, but a tombstone has only Kafka's.
 
@@ -57,4 +57,22 @@ Likewise a row that is dated 9 s after the tombstone that follows it may be a pl
 
 **Cost.** A map of up to 100,000 keys for each task of a table, and one more round trip for a poll with copies; neither measured. A joined row's time can be up to 10 s later than it was written. A real change in the very millisecond of a copy gets `conflict`.
 
-**Tests.** `TombstoneOrderTest` and `SinkIT.aTombstoneAndItsRowsKeepTheirOrder`. The seeded test's table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends. `aKeyCanGetItsValueBackWithinTheSecond` and `SinkIT.aTombstoneAndItsRowsKeepTheirOrderThroughARestart` are expected to fail.
+## Why the copy was taken out too
+
+An independent test of that fix wrote a tombstone, a row and a tombstone for each key in one burst, with no fault. 68 of 100 deleted keys were still joined, with no dead letter. Before the fix none was.
+
+Each case begins with a tombstone at 2.500 s and a row at 2 s, so the row is copied to 2.501 s. Then a tombstone follows, which is last both by its time and by its offset.
+
+| the last tombstone | why the key stayed |
+| --- | --- |
+| At 2.500 s | It is a `duplicate`, and was taken for a resend. This is the case that was found. |
+| At 2.501 s, in a later poll | It gets `conflict` with the copy. |
+| Either, after a restart | The new task does not know that there is a copy. |
+
+One more rule would mend the first: a change that beats a row also beats its copy. The second needs a refused change to be copied, and its dead letter kept back. No rule in the task mends the third.
+
+We had reasoned that a task which has forgotten does what 0.3.0 does. That was wrong: its earlier copies stay in the table, at times that no producer wrote, and real changes lose to them. The old bug is not worse, since it follows a rule that the manual states. So the sink again sends each change once, at its own time.
+
+**Left to try** is still to let the table decide.
+
+**Tests.** `TombstoneOrderTest.aTombstoneThatIsLastByTimeAndOffsetDeletes` failed in all four cases with the copy. The seeded test, `aKeyCanGetItsValueBackWithinTheSecond` and both of `SinkIT.aTombstoneAndItsRowsKeepTheirOrder*` are expected to fail. The seeded test's table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends.

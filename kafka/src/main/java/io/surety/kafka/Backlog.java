@@ -19,7 +19,6 @@ final class Backlog {
     private final DeadLetters deadLetters;
     private final Offsets offsets;
     private final Runnable requestCommit;
-    private final TableOrder order = new TableOrder();
     /** Those whose letters are under way. All are older than the unjudged. */
     private final ArrayDeque<Delivery> judged = new ArrayDeque<>();
     /** The oldest that has not been seen to have its verdicts, and all after it. */
@@ -77,11 +76,9 @@ final class Backlog {
     private boolean advance() throws InterruptedException {
         dropFinished();
         while (!unjudged.isEmpty() && unjudged.element().awaitVerdicts(System.nanoTime())) {
-            if (!unjudged.element().sendCopies(order)) {
-                unjudged.element().report(deadLetters);
-                judged.add(unjudged.remove());
-                dropFinished();
-            }
+            unjudged.element().report(deadLetters);
+            judged.add(unjudged.remove());
+            dropFinished();
         }
         while (dropFinished()) {
             Iterator<Delivery> each = judged.iterator();
@@ -124,7 +121,6 @@ final class Backlog {
     /** Whoever gets these partitions next reads on from their committed offsets. */
     void revoke(Collection<TopicPartition> partitions, Runnable abandonSends) {
         offsets.revoke(partitions);
-        order.revoke(partitions);
         judged.forEach(delivery -> delivery.revoke(partitions));
         boolean anyMayBeRepeated = false;
         for (Delivery delivery : unjudged) {

@@ -35,7 +35,6 @@ final class Delivery {
     /** About what Connect holds for a record, beside its value. */
     private static final int RECORD_BYTES = 512;
 
-    private static final System.Logger LOG = System.getLogger(Delivery.class.getName());
     private static final int MAX_REASONS = 10;
     private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -52,11 +51,7 @@ final class Delivery {
     /** The records with a reading in the future, which is the one refusal that a replay may not repeat, and no letter yet. */
     private final ArrayDeque<Letter> early = new ArrayDeque<>();
 
-    /** The indexes of all records with such a reading. */
-    private final BitSet future = new BitSet();
-
-    /** Whether {@link #readings} are the copies that {@link TableOrder} asked for. */
-    private boolean copies;
+    private boolean anyWasEarly;
 
     private ReadingBatch readings;
 
@@ -113,49 +108,14 @@ final class Delivery {
     /** After its send was abandoned. Readings of revoked partitions are left out. */
     void sendAgain() {
         if (isUnjudged()) {
-            keepOnly(IntStream.range(0, readings.size()).filter(this::isOwn).toArray());
+            int[] kept = IntStream.range(0, readings.size())
+                    .filter(reading -> ends.containsKey(partitionOf(records.get(recordOf[reading]))))
+                    .toArray();
+            readings = readings.select(kept);
+            recordOf = Arrays.stream(kept).map(reading -> recordOf[reading]).toArray();
+            rowOf = Arrays.stream(kept).map(reading -> rowOf[reading]).toArray();
             verdicts = send();
         }
-    }
-
-    /** Once it has its verdicts, sends a later copy of each change that lost to the one before it. Returns whether any did. */
-    boolean sendCopies(TableOrder order) {
-        if (copies || !readings.schema().ofTable()) {
-            return false;
-        }
-        int timeColumn = readings.schema().timeColumn();
-        Map<Integer, Long> movedMs = new TreeMap<>();
-        for (int reading = 0; reading < readings.size(); reading++) {
-            Verdict verdict = verdicts.resultNow().of(reading);
-            if (!verdict.refused()) {
-                long placedMs = order.place(records.get(recordOf[reading]), readings, reading, verdict);
-                if (placedMs != readings.longs(timeColumn)[reading] && isOwn(reading)) {
-                    movedMs.put(reading, placedMs);
-                }
-            }
-        }
-        if (movedMs.isEmpty()) {
-            return false;
-        }
-        noteRefusals();
-        copies = true;
-        keepOnly(movedMs.keySet().stream().mapToInt(Integer::intValue).toArray());
-        int copy = 0;
-        for (long timeMs : movedMs.values()) {
-            readings.longs(timeColumn)[copy++] = timeMs;
-        }
-        verdicts = send();
-        return true;
-    }
-
-    private boolean isOwn(int reading) {
-        return ends.containsKey(partitionOf(records.get(recordOf[reading])));
-    }
-
-    private void keepOnly(int[] kept) {
-        readings = readings.select(kept);
-        recordOf = Arrays.stream(kept).map(reading -> recordOf[reading]).toArray();
-        rowOf = Arrays.stream(kept).map(reading -> rowOf[reading]).toArray();
     }
 
     private boolean isUnjudged() {
@@ -173,7 +133,7 @@ final class Delivery {
 
     /** Whether a reading that it refused could be saved, if the record were judged again. */
     boolean mustNotBeReplayed() {
-        return !future.isEmpty() && !offsets.keepsNotes();
+        return anyWasEarly && !offsets.keepsNotes();
     }
 
     long bytes() {
@@ -206,7 +166,16 @@ final class Delivery {
 
     /** Once it has its verdicts, starts the letters that need no note. */
     void report(DeadLetters deadLetters) {
-        noteRefusals();
+        BitSet future = new BitSet();
+        for (Verdicts.Run run : verdicts.resultNow().runs()) {
+            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
+                if (run.verdict() == Verdict.FUTURE) {
+                    future.set(recordOf[reading]);
+                }
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
+            }
+        }
+        anyWasEarly = !future.isEmpty();
         reasons.forEach((index, each) -> {
             Letter letter = new Letter(records.get(index), String.join("\n", each));
             if (future.get(index)) {
@@ -216,25 +185,6 @@ final class Delivery {
             }
         });
         forgetRevokedEarly();
-    }
-
-    private void noteRefusals() {
-        for (Verdicts.Run run : verdicts.resultNow().runs()) {
-            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                if (copies) {
-                    // A dead letter would deny that the record counts.
-                    SinkRecord record = records.get(recordOf[reading]);
-                    LOG.log(
-                            System.Logger.Level.WARNING,
-                            "Record %d of %s takes effect only at its own time: %s"
-                                    .formatted(record.originalKafkaOffset(), partitionOf(record), run.detail()));
-                    continue;
-                } else if (run.verdict() == Verdict.FUTURE) {
-                    future.set(recordOf[reading]);
-                }
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
-            }
-        }
     }
 
     /** Whether the letters that it has started are written by the deadline. Throws if one never will be. */

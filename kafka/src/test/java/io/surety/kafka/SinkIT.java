@@ -255,6 +255,7 @@ class SinkIT {
 
     /** Home 1's row is dated after its tombstone, and home 2's before. */
     @Test
+    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void aTombstoneAndItsRowsKeepTheirOrder() throws Exception {
         declareTable("ordered");
         change("ordered", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
@@ -268,7 +269,7 @@ class SinkIT {
     }
 
     @Test
-    @ExpectedToFail(value = "a new task has not seen the change before", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void aTombstoneAndItsRowsKeepTheirOrderThroughARestart() throws Exception {
         declareTable("moved");
         change("moved", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
