@@ -1,9 +1,7 @@
 package io.surety.cli.ingest;
 
 import io.surety.protocol.SuretyException;
-import io.surety.server.text.Gzip;
 import java.io.BufferedInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -22,9 +20,6 @@ final class Pipe extends ProxyInputStream {
         boolean idle() throws IOException;
     }
 
-    /** How much longer gzip makes short lines, if each is a member. */
-    private static final int MOST_GZIP_GROWTH = 8;
-
     Step passOn = () -> {};
     Idler idler = () -> false;
 
@@ -35,16 +30,7 @@ final class Pipe extends ProxyInputStream {
     /** Its bytes, inflated if they are gzip. */
     InputStream text() throws IOException {
         BufferedInputStream raw = new BufferedInputStream(this, Source.BUFFER_BYTES);
-        if (!Source.isGzipped(raw)) {
-            return raw;
-        }
-        return new FilterInputStream(Gzip.inflate(raw)) {
-            /** The inflater waits until it has all that is asked for, while the rows that it holds go late. */
-            @Override
-            public int read(byte[] into, int offset, int length) throws IOException {
-                return in.read(into, offset, Math.min(length, 1 + raw.available() / MOST_GZIP_GROWTH));
-            }
-        };
+        return Source.isGzipped(raw) ? new LiveGzip(raw) : raw;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.surety.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.server.text.Chunk;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -75,6 +77,45 @@ class PipeTest {
         }
         read(Format.CSV, pausingAt(pause, bytes.toByteArray(), sent), Duration.ofMillis(patienceMs));
         assertThat(chunks).containsExactly(List.of("2:a"), List.of("3:b"));
+    }
+
+    @Test
+    void aMembersLastRowDoesNotWaitForTheNextMember() throws Exception {
+        String first = "ts,id,load\n1,a,1\n";
+        read(Format.CSV, pausingAt(members(first).length, members(first, "", "2,b", ",2\n"), sent), Duration.ZERO);
+        assertThat(chunks).containsExactly(List.of("2:a"), List.of("3:b"));
+    }
+
+    @Test
+    void aLaterMemberThatIsCutOrDamagedIsNotTakenForTheEnd() throws IOException {
+        int second = members("a\n").length;
+        byte[] whole = members("a\n", "b\n");
+        assertThat(textOf(whole)).isEqualTo("a\nb\n");
+        for (int length = second + 1; length < whole.length; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThatIOException().isThrownBy(() -> textOf(cut));
+        }
+        for (int index : new int[] {second, second + 1, whole.length - 8}) {
+            byte[] damaged = whole.clone();
+            damaged[index]++;
+            assertThatIOException().isThrownBy(() -> textOf(damaged));
+        }
+    }
+
+    private static String textOf(byte[] bytes) throws IOException {
+        try (InputStream text = new Pipe(new ByteArrayInputStream(bytes)).text()) {
+            return new String(text.readAllBytes(), UTF_8);
+        }
+    }
+
+    private static byte[] members(String... texts) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (String text : texts) {
+            try (OutputStream out = new GZIPOutputStream(bytes)) {
+                out.write(text.getBytes(UTF_8));
+            }
+        }
+        return bytes.toByteArray();
     }
 
     @ParameterizedTest
