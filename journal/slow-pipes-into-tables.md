@@ -14,4 +14,4 @@
 
 **Test.** `TableStampTest.onlyAPipesRowsGetANewTimeAndOnlyBeforeTheyWouldBeLate`.
 
-**Left.** An independent test noted, by reading, that within one step a key's second change is a `conflict`, and a row loses to another sender's change from earlier in that step. A new time after each pause would cure both, but an export that pauses would then no longer take effect at once. That was not tried.
+**Left.** An independent test noted, by reading, that within one step a key's second change is a `conflict`, and a row loses to another sender's change from earlier in that step. A new time after each pause would cure both, but an export that pauses would then no longer take effect at once. That was not tried. `TableStampTest.aPipesRowIsDatedAfterAnotherSendersEarlierChange` is expected to fail.

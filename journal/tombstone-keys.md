@@ -8,4 +8,4 @@ An independent test of the clients found that the key `{"dev":1.10}` deleted `1.
 
 **Test.** `ConversionTest.aTombstonesKeyIsReadAsAValueIs`.
 
-**A binary key that is also text.** An independent test sent Avro keys under `ByteArrayConverter`. Avro writes 25 as the one byte `2`, so its tombstone deletes home 2. A producer of text keys sends the same record for home 2, with the same settings, so the sink cannot refuse it. The manual now says to name the converter.
+**A binary key that is also text.** An independent test sent Avro keys under `ByteArrayConverter`. Avro writes 25 as the one byte `2`, so its tombstone deletes home 2. A producer of text keys sends the same record for home 2, with the same settings, so the sink cannot refuse it. The manual now says to name the converter. `ConversionTest.aRawAvroKeyDeletesNoOtherKey` is expected to fail, and can pass only if the sink is told what its raw keys are.

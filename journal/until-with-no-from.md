@@ -8,4 +8,4 @@
 
 **Not chosen.** Starting at the oldest result then. A script whose `--until` has just passed would get the whole history.
 
-**Test.** None. On real nodes the command ended in nine cases, with `--until` between window ends, before the first result, and with `--skip-empty`.
+**Test.** `ResultsCommandTest`, against a stand-in for a node. On real nodes the command ended in nine cases, with `--until` between window ends, before the first result, and with `--skip-empty`.

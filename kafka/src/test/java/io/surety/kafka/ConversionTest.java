@@ -443,6 +443,13 @@ class ConversionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a text key has the same bytes", withExceptions = AssertionError.class)
+    void aRawAvroKeyDeletesNoOtherKey() {
+        byte[] avroOf25 = {25 << 1};
+        assertThat(new Sink(TABLE, Map.of()).put(raw(avroOf25, null)).saved).doesNotContain("2@2000=deleted");
+    }
+
+    @Test
     void aDefaultInBinaryDataIsRefusedWhereItMayStandForANull() {
         byte[] binary = {0, 0, 0, 0, 1, 2};
         Map<String, String> keepNulls = Map.of(

@@ -88,6 +88,18 @@ class TableStampTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a pipe keeps one time for half the lateness", withExceptions = AssertionError.class)
+    void aPipesRowIsDatedAfterAnotherSendersEarlierChange() {
+        try (TableStamp pipe = stamp("here", 0)) {
+            assertThat(pipe.timeMs(true)).isZero();
+            clockMs.set(1000);
+            long othersMs = killedLoad("there", 0);
+            clockMs.set(2000);
+            assertThat(pipe.timeMs(true)).isGreaterThan(othersMs);
+        }
+    }
+
+    @Test
     void onlyAPipesRowsGetANewTimeAndOnlyBeforeTheyWouldBeLate() {
         try (TableStamp stamp = new TableStamp(clockMs::get, 0, 5000, null)) {
             clockMs.set(2000);
