@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -107,6 +108,28 @@ class RandomSilencesTest {
         homes.run(100);
 
         assertSavesFrom(atMs + 61_000, homes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSmallSilenceInAYoungFleetThatHasLostAFewSeconds(int seconds) {
+        MeteredHomes homes = new MeteredHomes(1, 3, 1_000, new Outage(0.95, 25_000), 48);
+        homes.run(12);
+        long atMs = homes.nowMs();
+        homes.powerCut(20, 36, atMs, atMs + 1_000L * seconds);
+        homes.silence(0, 4, atMs + 35_000, atMs + 50_000, 0);
+
+        homes.run(70);
+
+        assertSavesFrom(atMs + 36_000, homes);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "for a minute, its keys look like ones that report on change",
+            withExceptions = AssertionError.class)
+    void aSmallSilenceInAYoungFleetThatHasLostMore() {
+        aSmallSilenceInAYoungFleetThatHasLostAFewSeconds(4);
     }
 
     @Test

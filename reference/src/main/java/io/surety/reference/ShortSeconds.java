@@ -27,7 +27,11 @@ public final class ShortSeconds {
     private record Habit(
             Object home, long last, long next, long shortest, long longest, boolean rhythm, long keptFor, int gaps) {
         boolean isProven() {
-            return rhythm && gaps >= 4 && keptFor >= Math.min(60, 15 * longest);
+            return rhythm && gaps >= 4 && hasLasted();
+        }
+
+        boolean hasLasted() {
+            return keptFor >= Math.min(60, 15 * longest);
         }
 
         boolean isInArrears(Question asked) {
@@ -127,7 +131,7 @@ public final class ShortSeconds {
 
     private static boolean keepsRhythm(Question asked, List<Habit> habits) {
         long steady = habits.stream()
-                .filter(habit -> habit.rhythm && !habit.hasLeft(asked) && (!habit.skips() || habit.keptFor >= 60))
+                .filter(habit -> habit.rhythm && !habit.hasLeft(asked) && (!habit.skips() || habit.hasLasted()))
                 .count();
         return steady > 0
                 && 10 * steady

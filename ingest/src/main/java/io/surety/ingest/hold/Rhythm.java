@@ -44,14 +44,18 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
         return phase == KEPT || (phase == FORGIVEN && gaps > 0);
     }
 
-    /** In its first minute, a key that skips cannot be told from one that reports on change. */
+    /** At first, a key that skips cannot be told from one that reports on change. */
     boolean isSettled() {
-        return isKept() && (!skips() || seconds == PROOF_SECONDS);
+        return isKept() && (!skips() || hasLasted());
     }
 
     /** Whether it has lasted for too many gaps to be luck. */
     boolean isProven() {
-        return isKept() && gaps == GAPS && seconds >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest);
+        return isKept() && gaps == GAPS && hasLasted();
+    }
+
+    private boolean hasLasted() {
+        return seconds >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest);
     }
 
     /** Whether it has never left out more than two readings in a row. */
