@@ -29,4 +29,4 @@ A home can now fall silent again just after its backlog. It may have been quiet 
 
 ## Tests
 
-The audit then passed ten runs of seven seeds on a busy machine, which proves little for so rare a race. `BacklogThroughFaultsTest` has three of those seeds. `EarlyCloseTest.aPartOfABacklogMayBeOvertakenByLiveReadings` failed for a part that is one and two seconds on. `itsHomesAreSettledIfItNeverComes` guards the settling.
+Ten more runs of the audit did not show it, which proves little for so rare a race. One of them found [another bug](young-fleet-that-lost-a-second.md). `BacklogThroughFaultsTest` has three of those seeds. `EarlyCloseTest.aPartOfABacklogMayBeOvertakenByLiveReadings` failed for a part that is one and two seconds on. `itsHomesAreSettledIfItNeverComes` guards the settling.
