@@ -75,4 +75,4 @@ We had reasoned that a task which has forgotten does what 0.3.0 does. That was w
 
 **Left to try** is still to let the table decide.
 
-**Tests.** `TombstoneOrderTest.aTombstoneThatIsLastByTimeAndOffsetDeletes` failed in all four cases with the copy. The seeded test, `aKeyCanGetItsValueBackWithinTheSecond` and both of `SinkIT.aTombstoneAndItsRowsKeepTheirOrder*` are expected to fail. The seeded test's table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends.
+**Tests.** `TombstoneOrderTest.aTombstoneThatIsLastByTimeAndOffsetDeletes` failed in all four cases with the copy. The two seeded tests, `aKeyCanGetItsValueBackWithinTheSecond` and both of `SinkIT.aTombstoneAndItsRowsKeepTheirOrder*` are expected to fail. The seeded tests' table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends. A reviewer called that weaker, so `orGetAnotherValue`, also expected to fail, keeps the old demand.

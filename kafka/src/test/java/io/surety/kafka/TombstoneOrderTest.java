@@ -125,6 +125,13 @@ class TombstoneOrderTest {
         assertThat(table.lastEntry().getValue()).isEqualTo("5");
     }
 
+    @Test
+    @ExpectedToFail(value = "two rows of one time conflict", withExceptions = AssertionError.class)
+    void orGetAnotherValue() {
+        sink.put(row(2, 4), tombstone(2500), row(2, 5));
+        assertThat(table.lastEntry().getValue()).isEqualTo("5");
+    }
+
     @ParameterizedTest
     @CsvSource({"2500, false", "2501, false", "2500, true", "2501, true"})
     void aTombstoneThatIsLastByTimeAndOffsetDeletes(long timeMs, boolean restarts) {
