@@ -15,3 +15,5 @@
 **The next line decides.** Two whole objects under each other, with no comma between, are in no valid JSON. So if the line after the supposed value is such an object, at the same indent, the first line was cut, and the supposed value is read again as a row. Valid JSON never takes that path. If only one object follows, it is refused with the cut line, and shown in its text (`norDoesOneThatWasCutAfterAName`, `aNestedObjectIsNoRowThoughTheTextIsCutAfterIt`).
 
 **Test.** `RowShapesTest.indentedObjectsMayTouch` and `aCutLineHidesNoneThatAreIndentedFurther`.
+
+**Still open.** An independent test put blank lines between the indented rows, and the whole text again got one refusal, as in 0.3.0. `settle` and `followsCutLine` each look at the very next line. Both would have to pass over blank ones, and `settle` restore their line numbers. That was not tried. `norOneAboveRowsWithBlankLinesBetween` is expected to fail.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every row gets a verdict, and none is saved as another reading than was meant. */
 class RowShapesTest {
@@ -73,6 +74,13 @@ class RowShapesTest {
             expected.addAll(List.of("invalid", cut % 5 == 0 ? "invalid" : cut + "000", -cut + "000"));
         }
         assertThat(read(NDJSON, text.toString())).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the very next line can show the cut", withExceptions = AssertionError.class)
+    void norOneAboveRowsWithBlankLinesBetween() throws IOException {
+        assertThat(read(NDJSON, "{'ts':\n" + " {'ts':1,'id':1,'load':1}\n\n".repeat(3)))
+                .containsExactly("invalid", "1000", "1000", "1000");
     }
 
     @Test
