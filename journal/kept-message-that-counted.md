@@ -18,3 +18,15 @@
 **Left.** A message that gave no rows takes no step. If a mapping for it is added before its resend, it is listed and counts.
 
 **Test.** `MqttSessionsTest.aMessageThatWasKeptDoesNotCountWhenItIsSentAgain` failed before.
+
+## Its saved rows were then listed as late
+
+**Found by** an independent test of that fix. A message had a good row and an invalid one, and was resent after `remember`. The good row counted once, but `/v1/refused` called it `late`.
+
+**Cause.** To make the times final, the fix dropped the message's doubts. So no inquest found the good row before its partition forgot it.
+
+**Fix.** The doubts stay. An inquest into a refused message notes the saved rows, and leaves the others their times.
+
+**Cost.** An unanswered refused message holds its readings until its inquest, as others do.
+
+**Test.** `SessionMachineTest.aKeptMessageLearnsWhichRowsAreSavedAndTheOthersKeepTheirTime` failed before.

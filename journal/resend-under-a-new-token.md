@@ -39,3 +39,26 @@ The claim above was too wide. A second device with the same id does not release 
 **Left.** A device leaves a PUBREC unreleased, starts clean with another token, and returns to the first with an equal pulse. That is byte for byte a second device that starts clean, followed by the first one's resend. The counts must be 2 and 1. We keep 1, or any token could clean another's session. `aNewPulseCountsAfterACleanStartWithAnotherToken` is marked.
 
 **Tests.** In `MqttTokensTest`, both cases of going back failed before, and so did the meter that takes any of three tokens at each connection. `twoMetersThatShareAnIdButNotATokenAreEachCountedExactly` guards the other side.
+
+## Going back after the old session has expired
+
+**Found by** an independent test of that fix. A meter with an expiry of 20 s used a second token for 25 s, lost a PUBREC, and went back to the first. It was told of no session, and its pulse counted twice.
+
+**Cause.** An expired session stays for at least two minutes, as a fence. It took on the later messages, but its own expiry decided whether it was resumed.
+
+**Fix.** A session that cannot be resumed is replaced by a copy of the last, as it would be once it had been swept away. The copy has a later turn, so the fence holds.
+
+**Test.** `SessionMachineTest.aSessionGoesBackToATokenWhoseOwnHasExpired` failed before. It also caught the first form of the fix still charging for the replaced session.
+
+## Open: a message that is held up past the change
+
+The same test cut meters at random. Those that reconnected at once with another token counted a few percent too much, and those that waited 0.4 s were exact. The old connection's PUBLISH is bound in its own session after the copy was made, so the resend gets a second time.
+
+Neither option was built.
+
+| option | why not |
+| --- | --- |
+| Shut out the old connection | Any token could cut off another's client, which `noOtherTokenCutsOffOrCleansASession` forbids. |
+| At each bind, look for an equal message in the client's other sessions | It misses a PUBLISH that is held up past its resend's release. Two meters that share an id would swallow each other's equal pulses. |
+
+The group takes the same steps if a second device with that id connects and each sends an equal pulse, and then both must count. `SessionMachineTest.aMessageThatIsHeldUpPastAChangeOfTokenGetsOneTime` is marked.

@@ -69,4 +69,4 @@ The six that finished had 14,837 results and 355,769 rows, none wrong.
 - **A table with a text key halted its replicas.** `deletesKey` read the key's column, which a logged batch lacks for known keys. Three forms of its test passed without the mend: the reused batch may still have an earlier key there, and only a run's first row is judged alone.
 
 The late mends of a large load's stamp, a replay's seal, and a later task on a shared vertex hold through the command line.
-A table's quoted text of two lines is still refused if its column is the last, though aloud, and `--quotes text` loads it.
+A table's quoted text of two lines was still refused if its column was the last. `8884a10f` mends that.

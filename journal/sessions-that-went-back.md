@@ -23,4 +23,6 @@ The limit is a judgement between two errors, and it applies only to messages fro
 
 **Left.** After going back, a new message is still swallowed if it equals the forgotten one, and has either the flag or an id above 32.
 
-**Test.** `SessionGroupsTest.afterAllRestartAnIdThatIsSoonReusedNeedsItsDupFlag` failed before.
+**Test.** `SessionGroupsTest.afterAllRestartAnIdThatIsSoonReusedNeedsItsDupFlag` failed before. Three marked tests beside it show the cost and what is left.
+
+**Why it stays.** An independent test showed that cost on real nodes: 3 of 3 such resends counted twice, where they had counted once. The old bug was worse, since it lost acknowledged readings of clients that keep to the standard.

@@ -27,5 +27,5 @@
 
 **Not mended.**
 
-- A node loads its own stored snapshot whatever its size, and so does a needed replica. Either can still run out of heap, which ends that node alone.
+- A node loads its own stored snapshot whatever its size, and so does a needed replica. Either can still run out of heap, which ends that node alone. The two marked tests in `TightChangesTest` hold 31 and 27 MB on a heap of 16 MiB.
 - While a replica that has caught up has no heap free, spills come back at 128 kB a second.

@@ -33,6 +33,25 @@ class OpenDifferencesTest extends Fixture {
     }
 
     @Test
+    @ExpectedToFail(value = "DuckDB's whole division takes no interval", withExceptions = SQLException.class)
+    void anIntervalCanBeDivided() throws SQLException {
+        assertThat(ask("select interval '1 hour' / 2")).containsExactly("00:30:00");
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuckDB has no such cast", withExceptions = SQLException.class)
+    void aTimeWithAZoneCanBeCastToATimeOfDay() throws SQLException {
+        assertThat(ask("select bool_and(window_end::time = window_end::timestamp::time) from loads"))
+                .containsExactly("t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuckDB reads a zone only after seconds", withExceptions = SQLException.class)
+    void aConstantWithAZoneNeedsNoSeconds() throws SQLException {
+        assertThat(ask("select '2027-01-01T22:15Z'::timestamptz")).containsExactly("2027-01-01 22:15:00+00");
+    }
+
+    @Test
     @ExpectedToFail(value = "DuckDB gives Infinity", withExceptions = AssertionError.class)
     void anOverflowOfASumOfFloatsIsAnError() {
         refused("select sum(1e308::float8) from loads", "22000");

@@ -641,6 +641,20 @@ class MqttSessionsTest {
         hangUp();
     }
 
+    /** As Paho and Mosquitto do if they lose the PUBCOMP, and their first reconnection fails. */
+    @Test
+    @ExpectedToFail(
+            value = "a new, equal reading whose first send was lost looks the same",
+            withExceptions = AssertionError.class)
+    void aMessageThatIsPublishedAgainAfterItsReleaseCountsOnce() throws IOException {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        release();
+        resend("1,1");
+        assertThat(gateway.saved).hasSize(1);
+    }
+
     private void resend(String payload) throws IOException {
         connect(false);
         client.publishAgain(1, EXACTLY_ONCE, "meter", payload);

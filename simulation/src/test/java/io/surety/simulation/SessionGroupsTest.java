@@ -11,6 +11,7 @@ import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
@@ -18,6 +19,7 @@ import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
 import io.surety.api.Redundancy;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -27,9 +29,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that MQTT sessions have given outlive their nodes. */
 class SessionGroupsTest {
@@ -86,10 +90,15 @@ class SessionGroupsTest {
     }
 
     private void restartAll() {
+        restartAll(_ -> {});
+    }
+
+    private void restartAll(IntConsumer whileDown) {
         for (int node = 0; node < cluster.size(); node++) {
             cluster.machine(node).kill();
         }
         for (int node = 0; node < cluster.size(); node++) {
+            whileDown.accept(node);
             cluster.restart(node);
         }
         cluster.awaitServing();
@@ -114,6 +123,47 @@ class SessionGroupsTest {
         assertThat(isTakenForAResend(1, false)).isTrue();
         assertThat(isTakenForAResend(2, true)).isTrue();
         assertThat(isTakenForAResend(40_000, false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "its release may have been forgotten", withExceptions = AssertionError.class)
+    void aResendWithNoDupFlagIsKnownAfterAllRestart() {
+        isTakenForAResend(1, false);
+        restartAll();
+
+        assertThat(isTakenForAResend(1, false)).isTrue();
+    }
+
+    @Test
+    void aNewMessageCountsAfterItsIdsReleaseIsForgotten() {
+        forgetTheReleaseOf(1);
+        assertThat(isTakenForAResend(1, false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is a resend in every byte", withExceptions = AssertionError.class)
+    void soDoesOneWithADupFlag() {
+        forgetTheReleaseOf(1);
+        assertThat(isTakenForAResend(1, true)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "some clients resend with no flag", withExceptions = AssertionError.class)
+    void soDoesOneWithAHighId() {
+        forgetTheReleaseOf(33);
+        assertThat(isTakenForAResend(33, false)).isFalse();
+    }
+
+    /** Takes every disk back to between a message's PUBREC and its PUBREL. */
+    private void forgetTheReleaseOf(int packetId) {
+        assertThat(isTakenForAResend(packetId, false)).isFalse();
+        List<SimulatedDisk.Copy> copies = new ArrayList<>();
+        restartAll(node -> copies.add(cluster.machine(node).disk().copy()));
+        Connection connection = new Connection(0, ++connections, 3_600_000);
+        long turn = ((Opened) take(0, 0, new Open(connection, true))).turn();
+        assertThat(take(0, 0, new InSession(new Caller(connection, turn, 1), new Release(packetId, 0))))
+                .isEqualTo(Status.DONE);
+        restartAll(node -> cluster.machine(node).disk().restore(copies.get(node)));
     }
 
     private boolean isTakenForAResend(int packetId, boolean repeated) {

@@ -8,6 +8,7 @@ import io.surety.storage.SegmentLimits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes that would take more heap or disk than the nodes have. */
 class TightChangesTest {
@@ -98,6 +99,36 @@ class TightChangesTest {
         tight.advance("meters", 7_201);
         tight.homes.run(5);
         tight.send("meters", 7_201, 0, 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a needed replica takes everything", withExceptions = AssertionError.class)
+    void itStaysWithinItsHeapIfItsPartitionNeedsIt() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnSmallAfter(tight, 600_000);
+
+        tight.homes.cluster.machine(1).kill();
+        tight.homes.run(10);
+        assertThat(tight.homes.cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it loads its own snapshot whatever the size", withExceptions = AssertionError.class)
+    void itStaysWithinItsHeapIfItHadTheKeysBefore() {
+        TightCluster tight = new TightCluster(8, 1L << 30, 1);
+        SimulatedCluster cluster = tight.homes.cluster;
+        tight.send("meters", 0, 0, 600_000);
+        // Enough entries to call for a snapshot.
+        for (int key = 0; key < 5_200; key++) {
+            tight.send("meters", 1, key, 1);
+        }
+        tight.homes.run(20);
+
+        cluster.machine(2).kill();
+        cluster.machine(2).setHeapBytes(16 << 20);
+        cluster.restart(2);
+        tight.homes.run(10);
+        assertThat(cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
     }
 
     @Test

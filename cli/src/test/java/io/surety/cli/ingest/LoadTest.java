@@ -590,6 +590,25 @@ class LoadTest {
     }
 
     @Test
+    void aKilledLoadsLastRowIsKnownAfterOtherFilesHaveClosedIt() throws IOException, InterruptedException {
+        assertKilledLoadIsKnownAfter(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "the nodes may have started on older disks", withExceptions = IllegalStateException.class)
+    void soItIsAfterAllNodesRestart() throws IOException, InterruptedException {
+        assertKilledLoadIsKnownAfter(() -> stream.clock = stream.clock.interrupted());
+    }
+
+    private void assertKilledLoadIsKnownAfter(Runnable event) throws IOException, InterruptedException {
+        stream.movesBeforeALostOne = 21;
+        assertThatThrownBy(() -> replay(hour(0))).isInstanceOf(InterruptedException.class);
+        event.run();
+        replay(hour(1));
+        assertThat(replay(hour(0))).startsWith("0 saved, 21 duplicate, 39 refused");
+    }
+
+    @Test
     void aRestoreVoidsALoadThatNeverMovedTheClock() throws IOException, InterruptedException {
         stream.schema = schema(86_400_000);
         stream.advanceClock(START * 1000);

@@ -102,11 +102,11 @@ final class Binding {
                 .toList();
     }
 
-    /** Rows that missed their second are left with no time, so that a resend gives them one. */
+    /** Rows that missed their second are left with no time, so that a resend gives them one, unless it is refused. */
     void learn(Finding finding) {
         Stamp stamp = finding.stamp();
         if (doubts.stream().anyMatch(doubt -> doubt.stamp().equals(stamp))) {
-            BitSet known = (BitSet) finding.missed().clone();
+            BitSet known = refused ? new BitSet() : (BitSet) finding.missed().clone();
             known.or(finding.saved());
             replace(known, new Stamp(stamp.streamId(), finding.saved(), stamp.timeMs(), true));
             doubts = doubtsOutside(stamp).toList();

@@ -203,10 +203,7 @@ final class Session {
     void refuse(Packet packet) {
         Binding binding = bindings.get(packet.id());
         if (binding != null && binding.isCarriedBy(connection, packet)) {
-            bytes -= binding.bytes();
             binding.refused = true;
-            binding.doubts = List.of();
-            bytes += binding.bytes();
         }
     }
 

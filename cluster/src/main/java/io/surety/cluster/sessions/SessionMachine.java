@@ -141,7 +141,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             return;
         }
         Session own = sessions.of(next);
-        if (own != null) {
+        if (own != null && own.isResumable(ageMs)) {
             bytes -= own.bytes();
             own.catchUpWith(last, ageMs);
             bytes += own.bytes();
@@ -150,8 +150,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             heir.setAside = false;
             heir.connection =
                     new Connection(next.client(), last.connection.nonce(), last.connection.expiryMs(), next.token());
+            bytes += heir.bytes() - bytesOf(next);
             sessions.add(heir);
-            bytes += heir.bytes();
         }
     }
 

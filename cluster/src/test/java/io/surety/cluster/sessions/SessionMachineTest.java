@@ -8,10 +8,12 @@ import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Stamp;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The machine is replaced by a copy from its snapshot after every step. */
 class SessionMachineTest {
@@ -47,7 +50,11 @@ class SessionMachineTest {
         Packet last = new Packet(0, 0, 0, false);
 
         Link(long client, long expiryMs) {
-            connection = new Connection(client, ++connections, expiryMs);
+            this(client, expiryMs, 0);
+        }
+
+        Link(long client, long expiryMs, long token) {
+            connection = new Connection(client, ++connections, expiryMs, token);
             opened = (Opened) take(new Open(connection, true));
         }
 
@@ -137,6 +144,52 @@ class SessionMachineTest {
                                 new Stamp(7, wish(0b01, 0).rows(), 900_001),
                                 new Stamp(7, wish(0b10, 0).rows(), 909_001)),
                         true));
+    }
+
+    @Test
+    void aKeptMessageLearnsWhichRowsAreSavedAndTheOthersKeepTheirTime() {
+        Link first = new Link(1, HOUR_MS);
+        Packet packet = new Packet(1, 1, 42, false);
+        first.act(new Bind(packet, wish(0b11, nowMs), false, new byte[] {1}));
+        first.act(new Refuse(packet));
+        BitSet saved = wish(0b01, 0).rows();
+        BitSet missed = wish(0b10, 0).rows();
+        for (Inquests.Case each : machine.doubts()) {
+            take(new Finding(each.connection(), each.packetId(), each.doubt().stamp(), saved, missed));
+        }
+        idle(60_000);
+
+        Stamped resent = (Stamped) new Link(1, HOUR_MS).publish(1, true);
+        assertThat(resent.refused()).isTrue();
+        assertThat(resent.stamps())
+                .containsExactlyInAnyOrder(new Stamp(7, saved, 900_001, true), new Stamp(7, missed, 900_001));
+        assertThat(machine.doubts()).isEmpty();
+    }
+
+    @Test
+    void aSessionGoesBackToATokenWhoseOwnHasExpired() {
+        Link first = new Link(1, 20_000, 1);
+        first.act(new Close(0));
+        Link second = new Link(1, 20_000, 2);
+        idle(40_000);
+        List<Long> given = times(second.publish(1, false));
+        second.act(new Close(0));
+
+        Link back = new Link(1, 20_000, 1);
+        assertThat(back.opened.resumed()).isTrue();
+        assertThat(times(back.publish(1, false))).isEqualTo(given);
+        assertThat(first.publish(2, false)).isEqualTo(Status.SUPERSEDED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no token shuts out another's connection", withExceptions = AssertionError.class)
+    void aMessageThatIsHeldUpPastAChangeOfTokenGetsOneTime() {
+        Link first = new Link(1, HOUR_MS, 1);
+        Link second = new Link(1, HOUR_MS, 2);
+        Reply heldUp = first.publish(1, false);
+        List<Long> resent = times(second.publish(1, true));
+
+        assertThat(Status.SUPERSEDED.equals(heldUp) ? resent : times(heldUp)).isEqualTo(resent);
     }
 
     @Test

@@ -419,6 +419,13 @@ class MisreadTextTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the row is in order in either hour", withExceptions = AssertionError.class)
+    void aSparseKeysRowInTheRepeatedHourNeedsNoFurtherOption() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        assertThat(readAutumn("00:07=1 00:31=2 02:24=3 05:48=4").invalid()).isEmpty();
+    }
+
+    @Test
     void noRowOfAnHourThatIsInDoubtIsTaken() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         assertThat(timesInUtc(readAutumn("02:40=5 02:50=5 03:00=5"))).doesNotContain("00:40");
