@@ -18,3 +18,5 @@
 **Cost.** A manifest is parsed twice. A stored mapping keeps `1.1` until the manifest is applied again, and its readings then go to the key `1.10`.
 
 **Test.** `MappingTest.aConstantLosesNothingOfWhatWasWritten` failed for those spellings. It also holds what was right before: `007`, `0x1F`, quoted values, aliases and large integers.
+
+**A regression.** An independent test of this fix found `!!int 0x1F` and `!!float .5` refused. A whole number is exact in the tree, and is taken from there again. A fraction may begin with its point. Both are now in that test.

@@ -56,6 +56,8 @@ class MappingTest {
             DECIMAL(18,4) | 1.500               | 1.5
             DECIMAL(18,4) | 25e-1               | 2.5
             DECIMAL(18,4) | 5.                  | 5
+            DECIMAL(18,4) | !!float .5          | 0.5
+            BIGINT        | !!int 0x1F          | 31
             BIGINT        | 007                 | 007
             BIGINT        | -100                | -100
             BIGINT        | '17'                | 17

@@ -24,7 +24,8 @@ final class MappingFields {
     private static final Pattern POINTER = Pattern.compile("/[^*]*(\\*(/[^*]*)?)?");
     private static final Pattern PLAIN_LEVEL = Pattern.compile("[^+#{}\\p{Cc}]*");
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,18}(\\.[0-9]+)?");
-    private static final Pattern SCIENTIFIC = Pattern.compile("-?[0-9]+(\\.[0-9]*)?([eE][-+]?0*[0-9]{1,2})?");
+    private static final Pattern SCIENTIFIC =
+            Pattern.compile("[-+]?([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][-+]?0*[0-9]{1,2})?");
 
     private final StreamSchema schema;
     private final List<String> unfilled;
@@ -145,6 +146,9 @@ final class MappingFields {
 
     /** Not through a double, which would round it. One that is far out of range is left as it is. */
     private static String plainNumber(Entry number) {
+        if (number.node().isIntegralNumber()) {
+            return number.node().asString();
+        }
         String written = text(number.asWritten());
         return SCIENTIFIC.matcher(written).matches()
                 ? new BigDecimal(written).stripTrailingZeros().toPlainString()
