@@ -339,6 +339,8 @@ class MqttSessionsTest {
         assertThat(sessions.replies).noneMatch(MqttSessions.Stamped.class::isInstance);
         assertThat(gateway.saved).hasSize(1);
 
+        // The first node repeats its ending after a while, and only the clock shows that this connection is later.
+        gateway.horizonMs += 1_000;
         connect(false);
         client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
         expect(MqttMessageType.PUBACK);
