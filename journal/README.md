@@ -579,3 +579,6 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A transform ignored the setting for nulls, and a default was saved](transform-that-ignores-nulls.md)
 - [An aggregate that nothing read failed a join](unread-aggregates-of-joins.md)
 - [`results --until` in the past printed nothing](until-with-no-from.md)
+- [A replica with other spills called its readings lost](parted-replica-as-leader.md)
+- [What the later fixes cost](second-fixes-of-0.3.md)
+- [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)

@@ -57,5 +57,4 @@ Second readers found no test that hides a loss, but these cover less than in 0.3
 - Seven starved nodes with TLS were not whole 90 s after a stop of all, and refused some rows as `late` within `outage.lateness`.
 - A recorded history had one row of a backlog refused as `late` just after a SIGTERM.
 - Going live records the whole gap after the history as `delayed`.
-- A task's own column called `window_time` or `window_end` is replaced for its readers.
 - Under load, the sink wrote 6 of 100,000 dead letters twice.

@@ -18,3 +18,7 @@ Still timed against the wall: one test in `LoadingFilesTest`, `doesNotResendToAB
 `audit.graphs` had holds, tables, joins, webhooks and a restore, but ran on loopback, so it could only kill and pause. The fault audit had cuts and disks, but none of those features. Teaching the fault audit's checker about holds and joins would have written the brute force a second time. So the graphs moved onto the fault audit's nodes, and lost their own code for processes. They now need root.
 
 Seeds 1 to 4 passed on four busy cores, in 298 to 342 s. CI runs 1 and 2, with both compilers. QoS 2 sessions are in neither audit yet.
+
+## A session's ending that came twice
+
+`MqttSessionsTest.aConnectionThatIsOpenedLate…` failed once on a busy machine. A node repeats an ending that it owes after 100 ms, and a session lets the later connection win by the clock. The test's clock stood still, so if the test took that long, the repeat shut out its last connection. With a pause of 300 ms put in, 8 of 12 runs failed. The test now moves the clock before that connection, and then none of 12 did. Its assertions are unchanged.

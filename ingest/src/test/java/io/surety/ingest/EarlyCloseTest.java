@@ -154,6 +154,21 @@ class EarlyCloseTest {
     }
 
     @Test
+    @ExpectedToFail(value = "nothing tells when its backlog is whole", withExceptions = AssertionError.class)
+    void aNewHomesRowsReturnAfterItsBacklog() {
+        long first = run(20, 800);
+        drain(first, slide(), HOMES, HOMES + 1);
+        for (int second = 0; second < 30; second++) {
+            drain(slide(), slide() + 1, HOMES, HOMES + 1);
+            run(1, 800);
+        }
+
+        assertThat(Objects.requireNonNull(partition.earlyBlocks().newestSilence())
+                        .withholds(HOMES, first - 1, machine.early().through()))
+                .isFalse();
+    }
+
+    @Test
     void aHealthyHomeThatLosesAReadingIsNeverWithheld() {
         run(10, 800);
         run(1, 795);

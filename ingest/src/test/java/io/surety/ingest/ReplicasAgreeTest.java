@@ -93,6 +93,19 @@ class ReplicasAgreeTest implements PartitionListener {
     }
 
     @Test
+    void untilThenItKnowsThatTheyAreFinal() {
+        fillSeconds(0);
+        spillAt(replica);
+        assertThat(replica.finalThrough()).isLessThanOrEqualTo(replica.store().closedThrough());
+        clockMs += 30_000;
+        commit(new Command.Sync(), leader, replica);
+
+        assertThat(replica.finalThrough())
+                .isEqualTo(leader.store().closedThrough())
+                .isGreaterThan(replica.store().closedThrough());
+    }
+
+    @Test
     void aReplicaWhoseIdsNameOtherKeysStopsBeforeItSavesUnderThem() {
         commit(ingest(batchOf(clockMs, 2, row -> row, _ -> 1)), leader);
         index--;

@@ -56,6 +56,7 @@ class RandomRemovalsTest {
             default -> {}
         }
         grid.simulation.runFor(random.nextInt(random.nextBoolean() ? 2_000 : 15_000));
+        grid.simulation.requireNoHalt();
         grid.simulation.schedule(100, grid.simulation.network()::healAll);
         // The first three nodes are the control nodes.
         boolean removedFirst = grid.cluster.size() == 5 && nodes.get(1) > 2 && random.nextBoolean();

@@ -45,20 +45,13 @@ final class ClusterContext implements PartitionContext {
     private final BatchQueue batches;
     private final AwaitedSlides awaited;
     private final LongSupplier closedThrough;
+    private final LongSupplier finalThrough;
     private final Map<Long, Long> closedBeforeJoin;
     private final long closedAtStart;
     private ControlState state;
     private StreamEntry stream;
     private List<Terms> terms;
     private long blocksFloor;
-    /** A replica that takes no entries has no say in their size, like one that is down. */
-    private List<String> takers() {
-        List<String> waiting = waitingForHeap.get();
-        return waiting.isEmpty()
-                ? hosts
-                : hosts.stream().filter(host -> !waiting.contains(host)).toList();
-    }
-
     private long knownClosed;
     private long followedVersion = -1;
     private List<String> hosts = List.of();
@@ -77,9 +70,11 @@ final class ClusterContext implements PartitionContext {
             int number,
             BatchQueue batches,
             LongSupplier closedThrough,
+            LongSupplier finalThrough,
             Map<Long, Long> closedBeforeJoin) {
         this.closedBeforeJoin = closedBeforeJoin;
         this.closedThrough = closedThrough;
+        this.finalThrough = finalThrough;
         this.batches = batches;
         this.awaited = new AwaitedSlides(links.platform().clock());
         this.heap = heap;
@@ -121,9 +116,9 @@ final class ClusterContext implements PartitionContext {
         return closedThrough.getAsLong() < Math.min(closedAtStart, knownClosed);
     }
 
-    /** Whether the replica has yet to close a slide that was closed before. True of a leader only if every disk went back. */
+    /** Whether the replica could still change a slide that was closed before. True of a leader only if every disk went back. */
     boolean hasLostSlides() {
-        return closedThrough.getAsLong() < knownClosed;
+        return closedThrough.getAsLong() < knownClosed && finalThrough.getAsLong() < knownClosed;
     }
 
     /**
@@ -317,5 +312,13 @@ final class ClusterContext implements PartitionContext {
         return links.leaders()
                 .call(stream.groupOf(partition), replicas, PEER_PATIENCE_MS, method, request)
                 .thenApply(Leaders.Reply::value);
+    }
+
+    /** A replica that takes no entries has no say in their size, like one that is down. */
+    private List<String> takers() {
+        List<String> waiting = waitingForHeap.get();
+        return waiting.isEmpty()
+                ? hosts
+                : hosts.stream().filter(host -> !waiting.contains(host)).toList();
     }
 }

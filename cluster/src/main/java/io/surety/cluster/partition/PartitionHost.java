@@ -87,6 +87,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 index,
                 batches,
                 this::writtenThrough,
+                this::finalThrough,
                 services.control().joining().closedBefore());
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
@@ -392,6 +393,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                         operators.waitingFor())
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private long finalThrough() {
+        return partition.finalThrough();
     }
 
     /** Only a leader is sure to have all of the log that there is. */

@@ -149,7 +149,12 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
     public Command.Recall recall(long mostBytes) {
-        return spiller.recall(Math.min(closableThrough(clockMs), cutoffs.lateThrough()), mostBytes);
+        return spiller.recall(finalThrough(), mostBytes);
+    }
+
+    /** The slides up to this one close with the readings that they have, at the latest once those are recalled. */
+    public long finalThrough() {
+        return Math.min(closableThrough(clockMs), cutoffs.lateThrough());
     }
 
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */

@@ -262,6 +262,11 @@ public final class Partition {
         return machine.store().closedThrough();
     }
 
+    /** See {@link PartitionMachine#finalThrough}. */
+    public long finalThrough() {
+        return machine.finalThrough();
+    }
+
     /** At the leader, the slides that are kept open for their backlog, if there are any. */
     public @Nullable Hold hold() {
         return closer.hold();
