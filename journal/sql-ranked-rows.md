@@ -22,3 +22,5 @@ So groups such as "last day" and "older" are now refused if less than a day is k
 
 **Still open.** That test also joined a task to one that keeps more, with no start. Refusing that would refuse every unbounded join of two such tasks, which 0.3.0 answers with the times that both have. A frame of `ROWS`, and `lag`, stop at the oldest retained row.
 A joined row that a value picks, as in `load = (SELECT max(load) ...)`, is taken for any retained row. The plan does not tell it from a filter that most rows pass. `ExpiredResultsTest` marks both joins and the frame.
+
+[Some of these rules were narrowed later](sql-repairs-that-broke-queries.md).

@@ -23,3 +23,5 @@ The worst: `n / nullif(m, 0.0)` truncated, a date `AT TIME ZONE` went the wrong 
 **Tests.** About 130 new lines of `agreement.sql`. Those under "Values as text" differed before, and the rest guard against the repairs. `RepairsTest.aFloatOutOfRangeIsAnError`.
 
 **Still open.** `OpenDifferencesTest`: a `sum` that overflows, `-0`, `real` in comparisons and sums, `1e-1` as a double, the padding of `char(n)`, numbers read from JSON, the longest of a pattern's alternatives, `substring` by a pattern of digits, `USING` over two types, a constant null array, and nested arrays.
+
+[Some of these rules were narrowed later](sql-repairs-that-broke-queries.md).

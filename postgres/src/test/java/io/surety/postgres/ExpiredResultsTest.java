@@ -1,8 +1,10 @@
 package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,10 @@ class ExpiredResultsTest extends Fixture {
             from loads join (select distinct on (home) home, window_end as t from loads order by home, t desc) n using (home) where window_end > t - AGO | 50
             from (values (THEN), (THEN + AGO)) v(t) join loads on window_end = t | 20
             * 0 + max(s) from (select window_end, count(*) over (order by window_end range AGO preceding) as s from loads) a where window_end = (select max(window_end) from loads) | 60
+            over (order by window_end range AGO preceding) from loads order by window_end desc limit 1 | 60
+            over (order by window_end desc range between current row and AGO following) from loads order by window_end desc limit 1 | 60
+            from loads group by window_end > THEN order by 1 limit 1 | 50
+            from loads join (values (1), (2)) v(home) using (home) group by case when window_end > THEN then 1 end order by 1 limit 1 | 10
             from loads group by case when window_end > THEN then 1 else 2 end order by 1 limit 1 | 50
             * 0 + sum(v) from (select case when window_end > THEN then 1 end as v from loads) a | 50
             from loads join (select home, window_end as t, rank() over (order by window_end desc) as r from loads) n using (home) where r = 1 and window_end > t - AGO | 50
@@ -126,6 +132,38 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
+    @ExpectedToFail(value = "these are not known to ask for a range", withExceptions = AssertionError.class)
+    void aRangeInOtherWordsMustBeRetained() {
+        assertAll("""
+                * 0 + sum((window_end > THEN)::int) from loads
+                over (order by extract(epoch from window_end) range 95 preceding) from loads order by window_end desc limit 1
+                from loads a join loads b using (window_end, home) group by case when window_end > THEN then 1 end
+                """.lines().map(query -> () -> refused(reaching(95, query), "72000")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (select *, row_number() over (partition by home order by window_end desc) as r from loads) a where r = 1
+            (select distinct on (home) * from loads order by home, window_end desc) a
+            (select *, max(window_end) over (partition by home) as t from loads) a where window_end = t
+            (select home, max(window_end) as window_end from loads group by 1) n left join (values (1)) v(home) using (home)
+            loads where (home, window_end) in (select home, max(window_end) from loads group by 1)
+            loads a where window_end = (select max(window_end) from loads b where a.home = b.home)
+            loads where window_end = (select max(window_end) from loads)
+            loads join (select home, max(window_end) as window_end from loads group by 1) n using (home, window_end)
+            (with n as materialized (select distinct on (home) * from loads order by home, window_end desc) select * from n) a
+            """)
+    void theNewestRowsCanBeGroupedByAnyTime(String rows) throws SQLException {
+        String state = "case when window_end > THEN then 'live' else 'stale' end";
+        for (String query : List.of(
+                "from " + rows + " group by " + state,
+                "from " + rows + " group by window_end > THEN",
+                "from (select " + state + " as state from " + rows + ") s group by state")) {
+            assertThat(ask(reaching(95, query))).as(query).containsExactly("10");
+        }
+    }
+
+    @Test
     void aTimeCanBeComparedAsASubquerysText() throws SQLException {
         assertThat(ask("select count(*) from loads where window_end::text = (select max(window_end)::text from loads)"))
                 .containsExactly("10");
@@ -163,6 +201,7 @@ class ExpiredResultsTest extends Fixture {
             from loads where window_end <> THEN and window_end not in (THEN - AGO, '2020-01-01') | 880
             from loads where strftime(window_end, '%H:%M') = '08:01' and extract(dow from window_end) = 5 | 400
             from loads where window_end = date_trunc('minute', window_end) | 10
+            from loads group by window_end, window_end > '2020-01-01' limit 1 | 10
             from loads where window_end - seen < AGO | 900
             from loads where window_end::text like '%:30+%' | 20
             from loads where window_end - date_trunc('minute', window_end) < AGO | 50

@@ -19,6 +19,8 @@ class OpenDifferencesTest extends Fixture {
             substring('hello' from '2') | null
             v / 2 from (select 3 as v) a join (select 3::float8 as v) b using (v) | 1.5
             *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3 | 0.5|0|0.5
+            array_to_string(array[1e15::numeric(20) / 1.0], '') like '1000%' | t
+            sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1 | t
             array[1] || null::int[] | {1}
             (array[array[1, 2], array[3, 4]])[1] | null
             """;
@@ -49,6 +51,20 @@ class OpenDifferencesTest extends Fixture {
     @ExpectedToFail(value = "DuckDB reads a zone only after seconds", withExceptions = SQLException.class)
     void aConstantWithAZoneNeedsNoSeconds() throws SQLException {
         assertThat(ask("select '2027-01-01T22:15Z'::timestamptz")).containsExactly("2027-01-01 22:15:00+00");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only what is known to be a float is checked", withExceptions = AssertionError.class)
+    void otherNumbersOutOfRangeAreAnError() {
+        assertAll(
+                () -> refused("select max(exp(home * 1000)) from loads", "22000"),
+                () -> refused("select max(power(-load, 0.5)) from loads", "22000"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuckDB's double is Infinity", withExceptions = AssertionError.class)
+    void aNumericMayPassTheRangeOfAFloat() throws SQLException {
+        assertThat(ask("select exp(1000.0) < exp(1001.0)")).containsExactly("t");
     }
 
     @Test

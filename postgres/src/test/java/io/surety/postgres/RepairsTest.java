@@ -1,9 +1,11 @@
 package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +25,12 @@ class RepairsTest extends Fixture {
             })
     void aFloatOutOfRangeIsAnError(String term) {
         refused("select count(" + term + ") from loads", "22000");
+    }
+
+    @Test
+    void aFloatsErrorShowsNothingOfJava() {
+        assertThatThrownBy(() -> ask("select exp(-share * 2000) from loads"))
+                .hasMessageEndingWith("ERROR: value out of range: underflow");
     }
 
     @ParameterizedTest

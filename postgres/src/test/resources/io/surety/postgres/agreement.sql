@@ -282,3 +282,37 @@ select make_date(2024, 2, 29), make_timestamp(2024, 2, 29, 1, 2, 3.5), make_date
 select home as x, 'a' as b from loads where load=3.01 and name like'it%'
 select cast(home as char) from loads where load=3.01
 select 1 as "0x1", '0x1', 10 as a0b1, 0 x
+-- Series from columns and aggregates.
+select count(*), min(g) from (select min(window_end) a, max(window_end) b from loads) r, generate_series(a, b, interval '1 minute') s(g)
+select count(*), min(g) from (select min(window_end)::timestamp a, max(window_end)::timestamp b from loads) r, generate_series(a, b, interval '1 minute') s(g)
+select count(*), min(g) from (select min(window_end)::date a, max(window_end)::date + 2 b from loads) r, generate_series(a, b, interval '1 day') s(g)
+select count(*) from (values (to_timestamp(1800000000))) v(t), lateral generate_series(t - interval '2 seconds', t, interval '1 hour') s(g)
+select (select min(g) from generate_series(seen, window_end, interval '1 hour') s(g)) from loads where load = 1.01
+select generate_series(min(window_end), max(window_end), interval '1 minute') from loads
+select generate_series(min(window_end), max(window_end), '1 minute') from loads
+select generate_series('2027-01-15 08:00:30Z', max(window_end), interval '1 minute') from loads
+select generate_series(min(home), max(home), 4) from loads
+select generate_series(min(home) over (), 5, 2) from loads where load = 1.01
+select generate_series(home, home + 2, 2) from loads group by home order by 1
+select sum(g) from (select min(home) a, max(home) b from loads) r, generate_series(a, b, 1) s(g)
+select sum(g) from loads a, generate_series((select min(home) from loads b where b.odd = a.odd), home, 2) s(g)
+-- Doubles that are numerics to PostgreSQL, and casts that make floats of them.
+select sum(exp(-load * 100)) < 99, sum(power(0.5, load * 400)) < 99, sum(power(0.001, home * 20)) from loads
+select sum(load * exp(-extract(epoch from (to_timestamp(1800000099) - window_end)) * 10)) from loads
+select sum(w * w), sum(w / 1e300) < 1 from (select exp(-load * 70) as w from loads) t
+select sum(1 / (1 + exp(load * 100))) from loads
+select sum(exp(-m * 100)) from (select avg(load) as m from loads group by home) t
+select length(v || ' W') from (select round(avg(home) * 2, 1)::float8 v from loads) a
+select length(round(avg(home) * 2, 1)::float8 || ' W'), length(cast(round(avg(home) * 2, 1) as double precision)::text) from loads
+select (extract(epoch from window_end) * 1000000)::text like '1800000010000000%' from loads where load = 1.01
+select length(v::float8 || ' W'), length(v::float8::text) from (select round(avg(home) * 2, 1) v from loads) a
+select length(w || ' W') from (select v::float8 w from (select round(avg(home) * 2, 1) v from loads) a) b
+select length(v || ' W') from (select round(home / 1.0, 1)::float8 v from loads group by 1) a
+select share::float8 || 'W', share::float8::text, share::float8 + 1 from loads where load=1.01
+select (avg(home)::float8)::int, round(avg(home)::float), round(avg(home)::double precision) from loads
+select percentile_cont(0.5::float8) within group (order by load::float8) from loads
+select distinct load::float8 from loads order by load::float8 limit 2::float8
+select load::float8, count(*) from loads group by load::float8 order by 1 limit 2
+select * from (select load::float8, home::float8 h from loads) t order by 1 limit 2
+select sum(home::float8) over (order by load::float8 range 0.5::float8 preceding) from loads order by 1 desc limit 2
+select null::float8, null::float8 + 1, 'nan'::float8::text, array[1::float8]::text, coalesce(null::float8, 1)

@@ -39,6 +39,8 @@ final class Doubles {
     private Kind ofDouble(JsonNode term, Operator input) {
         if (is(term, "type", "BOUND_REF")) {
             return ofColumn(input, term.path("index").asInt(0));
+        } else if (is(term, "name", Floats.MARK)) {
+            return Kind.FLOAT;
         } else if (is(term, "expression_class", "BOUND_CAST")) {
             JsonNode given = term.path("child");
             if (syntax.hasCast(term) || Plans.typeOf(given).equals("VARCHAR")) {

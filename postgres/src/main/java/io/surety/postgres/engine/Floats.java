@@ -18,6 +18,9 @@ enum Floats {
     POWER("\\^|pow|power"),
     EXP("exp");
 
+    /** Gives its argument. Unlike a cast of a double to a double, it shows in a plan. */
+    static final String MARK = "pg_float";
+
     private final String signature;
 
     Floats(String names) {
@@ -40,6 +43,13 @@ enum Floats {
                     .withReturnType(String.class)
                     .withNullInNullOut()
                     .withFunction(Floats::text)
+                    .register(connection);
+        }
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(MARK)
+                    .withParameter(Double.class)
+                    .withReturnType(Double.class)
+                    .withDoubleFunction(number -> number)
                     .register(connection);
         }
         DuckDBDriver.clearFunctionsRegistry();

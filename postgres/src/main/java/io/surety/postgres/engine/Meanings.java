@@ -14,6 +14,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Rewrites or refuses the terms that mean something else to DuckDB whatever their types, and that only a parser can find. */
 final class Meanings {
+    /**
+     * DuckDB would make local times of a series of dates. A macro with typed overloads will not do: one is picked before
+     * the type of an aggregate or of an outer query's column is known.
+     */
+    private static final String SERIES_START =
+            "cast_to_type(it, struct_extract(row(it, null::timestamptz), if(typeof(it) = 'DATE' and typeof(a) = 'DATE', 2, 1)))";
+
     private Meanings() {}
 
     static void keepIn(Syntax syntax) throws SQLException {
@@ -34,8 +41,12 @@ final class Meanings {
     private static void respellArguments(JsonNode call, Syntax syntax) throws SQLException {
         JsonNode arguments = call.path("children");
         switch (text(call, "function_name") + "/" + arguments.size()) {
-            case "generate_series/3" ->
-                syntax.replace(arguments.path(0), "pg_series_start(it, a)", List.of(arguments.path(1)));
+            case "generate_series/3" -> {
+                // A bare constant is no date, and takes its type from the call.
+                if (!is(arguments.path(0), "class", "CONSTANT")) {
+                    syntax.replace(arguments.path(0), SERIES_START, List.of(arguments.path(1)));
+                }
+            }
             case "make_date/3", "make_timestamp/6" -> syntax.replace(arguments.path(0), "pg_year(it::bigint)");
             case "string_agg/2" -> syntax.replace(arguments.path(1), "coalesce(it, '')");
             default -> {}

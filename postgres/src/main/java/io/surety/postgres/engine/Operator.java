@@ -48,6 +48,25 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
         return Optional.of(Picks.Kind.RANK).filter(_ -> Ranks.arePickedBy(this));
     }
 
+    /** Whether it can keep rows or times by how they compare with other results. */
+    boolean mayChooseRows() {
+        if (isJoin()) {
+            return child(0).readsResults() && child(1).readsResults();
+        }
+        return picking().isPresent()
+                || (type().matches("AGGREGATE_AND_GROUP_BY|WINDOW")
+                        && node.path("expressions")
+                                .valueStream()
+                                .map(Plans::typeOf)
+                                .anyMatch(Plans.TIMESTAMPTZ::equals))
+                || (type().equals("FILTER")
+                        && steps().anyMatch(step -> step.type().equals("WINDOW")));
+    }
+
+    private boolean readsResults() {
+        return steps().anyMatch(step -> step.isScan() || step.type().equals("CTE_REF"));
+    }
+
     /** Whether a join gives that side's rows even if they match nothing. */
     boolean keepsUnmatched(int side) {
         return Plans.text(node, "join_type").matches(side == 0 ? "LEFT|ANTI|SINGLE" : "RIGHT|RIGHT_ANTI");

@@ -63,15 +63,11 @@ record PlanFilters(Operator input) {
                 case "FILTER" -> Box.both(used, filters.all(terms));
                 case "PROJECTION" -> used;
                 // Others need all rows, and yet the range that is asked of them must be retained.
-                case "WINDOW" -> asking(Box.either(filters.framing(terms, used), filters.aggregating(terms)));
+                case "WINDOW" -> asking(Box.either(filters.framing(terms, used), filters.aggregating(step)));
+                case "TOP_N" ->
+                    asking(Box.either(used, filters.leading(step.node().at("/orders/0"))));
                 default ->
-                    asking(Box.either(
-                            used,
-                            step.isJoin()
-                                    ? filters.joining(step, side)
-                                    : Box.either(
-                                            filters.aggregating(terms),
-                                            filters.aggregating(step.node().path("groups")))));
+                    asking(Box.either(used, step.isJoin() ? filters.joining(step, side) : filters.aggregating(step)));
             };
             visit(step.child(side), passing, wanted);
         }
@@ -96,24 +92,65 @@ record PlanFilters(Operator input) {
         return boxes;
     }
 
-    /** An aggregate's FILTER picks rows as a WHERE does. So does a CASE in what it reads or groups by. */
-    private List<Box> aggregating(JsonNode calls) {
-        Stream<List<Box>> own = Plans.within(calls)
+    /**
+     * An aggregate's FILTER, or a CASE in it, picks rows as a WHERE does. So does a condition that it groups by or reads as
+     * a column, but not among rows that are chosen already, such as each key's newest.
+     */
+    private List<Box> aggregating(Operator step) {
+        JsonNode calls = step.node().path("expressions");
+        JsonNode groups = step.node().path("groups");
+        if (input.steps().anyMatch(Operator::mayChooseRows)) {
+            return choosing(calls);
+        } else if (groups.valueStream().anyMatch(this::isTime)) {
+            // A group of one time is whole, whatever else it is grouped by.
+            return reading(calls);
+        }
+        return Stream.concat(
+                        Stream.of(calls, groups).map(this::reading),
+                        groups.valueStream()
+                                .filter(group -> Plans.typeOf(group).equals("BOOLEAN")
+                                        || text(group, "type").matches("(COMPARE|CONJUNCTION)_.*"))
+                                .map(this::passing))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** The ranges that the FILTERs and CASEs in some terms ask for. */
+    private List<Box> choosing(JsonNode terms) {
+        return Plans.within(terms)
                 .filter(term -> !Plans.onlyFails(term))
                 .flatMap(term -> Stream.concat(
                         Stream.of("filter", "filter_expr").map(term::path),
                         term.path("case_checks").valueStream().map(check -> check.path("when_expr"))))
                 .filter(JsonNode::isObject)
-                .map(this::passing);
+                .flatMap(condition -> passing(condition).stream())
+                .toList();
+    }
+
+    /** Like {@link #choosing}, with those in the columns that the terms read. */
+    private List<Box> reading(JsonNode terms) {
         ArrayNode read = Json.MAPPER.createArrayNode();
-        Plans.within(calls)
+        Plans.within(terms)
                 .map(this::originOf)
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(read::add);
-        return Box.either(
-                own.flatMap(List::stream).toList(),
-                read.isEmpty() || input.picking().isPresent() ? List.of() : below().aggregating(read));
+        return Box.either(choosing(terms), read.isEmpty() ? List.of() : below().reading(read));
+    }
+
+    /** The time that comes first in an order, where a frame may go back from it. */
+    private List<Box> leading(JsonNode order) {
+        if (!is(order, "type", "DESCENDING")
+                || !isTime(order.path("expression"))
+                || input.steps().noneMatch(step -> step.type().equals("WINDOW"))
+                || input.steps().anyMatch(step -> step.count("children") > 1)) {
+            return List.of();
+        }
+        return input.steps()
+                .filter(Operator::isScan)
+                .flatMapToLong(scan -> input.newest().apply(scan.task()).stream())
+                .mapToObj(newest -> Box.between(newest, newest))
+                .toList();
     }
 
     /** The rows that are used, and those that their frames of time go back to. */
@@ -121,11 +158,12 @@ record PlanFilters(Operator input) {
         return Box.either(
                 used,
                 calls.valueStream()
-                        .map(call -> Times.Shifted.of(call.path("start_expr")))
-                        .filter(start -> isTime(start.term()))
-                        .flatMap(start -> used.stream()
+                        .flatMap(call -> Stream.of("start_expr", "end_expr").map(call::path))
+                        .map(Times.Shifted::of)
+                        .filter(edge -> isTime(edge.term()))
+                        .flatMap(edge -> used.stream()
                                 .filter(box -> box.from() != Box.ALL.from())
-                                .map(box -> box.later(start.seconds())))
+                                .map(box -> box.later(edge.seconds())))
                         .toList());
     }
 

@@ -36,8 +36,26 @@ final class Repairs {
     static String of(String sql, Sandbox sandbox) throws SQLException {
         Repairs written = new Repairs(sql, sandbox);
         written.apply((term, _) -> written.repairOfType(term));
+        written.markFloats();
         String typed = written.syntax.spell().stripLeading();
         return (typed.equals(sql) ? written : new Repairs(typed, sandbox)).ofValues(sandbox);
+    }
+
+    private void markFloats() throws SQLException {
+        for (JsonNode term : syntax.terms()) {
+            if (is(term.path("cast_type"), "id", "DOUBLE")
+                    && !term.path("try_cast").asBoolean(false)) {
+                syntax.replace(term, Floats.MARK + "(it)");
+            }
+        }
+    }
+
+    private void unmarkFloats() throws SQLException {
+        for (JsonNode term : syntax.terms()) {
+            if (is(term, "function_name", Floats.MARK)) {
+                syntax.replace(term, "a");
+            }
+        }
     }
 
     private void apply(BiFunction<JsonNode, Operator, @Nullable String> choice) throws SQLException {
@@ -88,7 +106,7 @@ final class Repairs {
         Doubles doubles = new Doubles(syntax);
         apply((term, step) -> {
             Function<JsonNode, Doubles.Kind> kinds = part -> doubles.of(part, step.inputOf(term));
-            Spelling spelling = new Spelling(syntax, step);
+            Spelling spelling = new Spelling(syntax, step, kinds);
             return switch (text(term, "expression_class")) {
                 case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling);
                 case "BOUND_CAST" -> repairOfCast(term, kinds, spelling);
@@ -96,6 +114,7 @@ final class Repairs {
                 default -> null;
             };
         });
+        unmarkFloats();
         Nesting.boundIn(syntax);
         Meanings.keepIn(syntax);
         String repaired = syntax.spell().stripLeading();
@@ -196,7 +215,11 @@ final class Repairs {
             case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
             case ">> INT4 INT4" -> "a >> (b & 31)";
             case ">> INT8 INT8" -> "a >> (b & 63)";
-            default -> Floats.repairOf(signatureOf(call));
+            // A numeric has a far wider range than the double that DuckDB makes of it.
+            default ->
+                call.path("children").valueStream().map(kinds).anyMatch(Doubles.Kind.FLOAT::equals)
+                        ? Floats.repairOf(signatureOf(call))
+                        : null;
         };
     }
 

@@ -24,6 +24,10 @@ final class Sandbox implements AutoCloseable {
     /** Others read DuckDB's own state, or change it. */
     private static final Set<String> TABLE_FUNCTIONS = Set.of("generate_series", "range", "unnest", "pg_get_keywords");
 
+    /** How the driver reports what a Java function threw: its class, its message and its stack. */
+    private static final Pattern JAVA_TRACE =
+            Pattern.compile("(?s)(?<=Error: )(?:\\w++\\.)++\\w++: ([^\n]*+)\n\tat .*");
+
     private final Connection connection;
     private volatile @Nullable Statement running;
 
@@ -135,7 +139,8 @@ final class Sandbox implements AutoCloseable {
     }
 
     static SqlFailure explain(SQLException failure) {
-        String message = String.valueOf(failure.getMessage()).replace(ArithmeticException.class.getName() + ": ", "");
+        String message =
+                JAVA_TRACE.matcher(String.valueOf(failure.getMessage())).replaceFirst("$1");
         // The driver may put a line of its own first.
         Matcher parts =
                 Pattern.compile("(?s)(?:.*\nError: )?([\\w ]+) Error: (.*)").matcher(message);

@@ -6,13 +6,14 @@ import static io.surety.postgres.engine.Plans.text;
 import io.surety.postgres.wire.Literals;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Repairs the terms that make text or JSON of a value. Each repair is a template for {@link Syntax}, or null if none is needed. */
-record Spelling(Syntax syntax, Operator step) {
+record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> kinds) {
     @Nullable
     String repairOfCast(JsonNode cast) {
         JsonNode from = Plans.fullTypeOf(cast.path("child"));
@@ -60,16 +61,21 @@ record Spelling(Syntax syntax, Operator step) {
                 : null;
     }
 
-    /** PostgreSQL rounds only a numeric to some places, and shows them all. */
+    /** PostgreSQL rounds only a numeric to some places, and shows them all. It gives only a float an exponent. */
     private String textOf(JsonNode term, String value) {
         JsonNode made = is(term, "type", "BOUND_REF")
                 ? new PlanFilters(step.inputOf(term))
                         .definitionOf(term.path("index").asInt(0))
                 : term;
         int places = Plans.valueOf(Plans.uncast(made.at("/children/1"))).asInt(0);
-        return text(made, "name").matches("round|trunc") && Plans.typeOf(made).equals("DOUBLE") && places > 0
-                ? "printf('%%.%sf', %s + 0)".formatted(Math.min(places, Literals.MAX_DIGITS), value)
-                : asText(Plans.fullTypeOf(term), value);
+        if (!Plans.typeOf(term).equals("DOUBLE")) {
+            return asText(Plans.fullTypeOf(term), value);
+        } else if (text(made, "name").matches("round|trunc") && places > 0) {
+            return "printf('%%.%sf', %s + 0)".formatted(Math.min(places, Literals.MAX_DIGITS), value);
+        }
+        return kinds.apply(term) == Doubles.Kind.FLOAT
+                ? asText(Plans.fullTypeOf(term), value)
+                : "pg_numeric_text(" + value + ")";
     }
 
     /** It leaves a value as it is if DuckDB would make the same text of it. */

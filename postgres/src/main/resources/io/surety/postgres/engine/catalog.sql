@@ -148,12 +148,12 @@ CREATE MACRO pg_months(span) AS to_months(12 * year(span) + month(span));
 CREATE MACRO pg_later(moment, span) AS moment + pg_months(span) + to_days(day(span)) + (span - pg_months(span) - to_days(day(span)));
 CREATE MACRO pg_round(x) AS if(abs(x - trunc(x)) = 0.5, 2 * round(x / 2), round(x));
 
--- For Meanings.java. DuckDB has a year 0, and makes local times of a series of dates.
+-- For Meanings.java. DuckDB has a year 0.
 CREATE MACRO pg_year(given) AS CASE WHEN given = 0 THEN error('there is no year 0') ELSE given + (given < 0)::int END;
-CREATE MACRO pg_series_start(low date, high date) AS low::timestamptz, (low, high) AS low;
 CREATE MACRO pg_any(truths) AS list_contains(truths, true) OR (list_count(truths) < len(truths) AND NULL);
 
 -- For Spelling.java.
+CREATE MACRO pg_numeric_text(x) AS system.main.regexp_replace(x::text, '\.0$', '');
 CREATE MACRO pg_interval_text(x) AS regexp_replace(
   regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\&s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g');
 CREATE MACRO pg_iso_time(x) AS regexp_replace(regexp_replace(x::text, ' ', 'T'), '[-+]\d\d$', '\&:00');
