@@ -582,3 +582,4 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A replica with other spills called its readings lost](parted-replica-as-leader.md)
 - [What the later fixes cost](second-fixes-of-0.3.md)
 - [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)
+- [The port's repairs broke series, decays and groups of newest rows](sql-repairs-that-broke-queries.md)
