@@ -340,7 +340,7 @@ class MqttSessionsTest {
         assertThat(gateway.saved).hasSize(1);
 
         // The first node repeats its ending after a while, and only the clock shows that this connection is later.
-        gateway.horizonMs += 1_000;
+        gateway.horizonMs = 18_000;
         connect(false);
         client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
         expect(MqttMessageType.PUBACK);
