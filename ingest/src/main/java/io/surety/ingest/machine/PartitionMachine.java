@@ -1,8 +1,6 @@
 package io.surety.ingest.machine;
 
 import io.surety.consensus.ReplicatedMachine;
-import io.surety.ingest.Extract;
-import io.surety.ingest.Formats;
 import io.surety.ingest.PartitionListener;
 import io.surety.ingest.PartitionSpec;
 import io.surety.ingest.RefusedRows;
@@ -10,32 +8,23 @@ import io.surety.ingest.Room;
 import io.surety.ingest.Stamp;
 import io.surety.ingest.Timetable;
 import io.surety.ingest.Timing;
-import io.surety.ingest.format5.OldHolds;
 import io.surety.ingest.hold.EarlyCloses;
-import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
-import io.surety.ingest.log.LoanReply;
 import io.surety.ingest.log.SentBatch;
 import io.surety.protocol.Column;
-import io.surety.protocol.Outage;
-import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
-import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.Spills;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
+/** A partition as its group and its leader see it. It tells its node what entries and snapshots do to its state. */
 public final class PartitionMachine implements ReplicatedMachine<Object> {
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
     public record Results(List<Object> byCommand) {}
@@ -43,22 +32,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private final PartitionSpec spec;
     private final Supplier<SlideLog> log;
     private final PartitionListener listener;
-    private final BlockStore store;
-    private final Spills spills;
-    private final Tenure tenure;
-    private final Cutoffs cutoffs;
-    private final Holds holds;
-    private final EarlyCloses early;
-    private final Allowances allowances;
-    private final AwaitedLoans loans = new AwaitedLoans();
-    private final @Nullable TableHistory table;
-    private final Occupancy occupancy;
-    private final Judge judge;
-    private final Spiller spiller;
+    private final PartitionState state;
+    private final EntryRunner runner;
     private final Footprint footprint;
-    private final Agreement agreement;
-    private final Closes closes;
-    private final Imports imports;
     private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
             (_, _) -> CompletableFuture.completedFuture(false);
 
@@ -66,7 +42,6 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private long unnamedByLast;
 
     private long unnamedByLastTwo;
-    private long clockMs;
     private boolean stopped;
 
     public PartitionMachine(
@@ -78,24 +53,10 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         this.spec = spec;
         this.log = log;
         this.listener = listener;
-        store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
-        spills = new Spills(store, spillLog);
-        tenure = new Tenure(spec);
-        cutoffs = new Cutoffs(spec);
-        holds = new Holds(store, cutoffs, tenure);
-        early = new EarlyCloses(store, spills, tenure::through);
-        allowances = new Allowances(spec, store, tenure, holds, cutoffs);
-        table = spec.schema().ofTable() ? new TableHistory(spec.schema()) : null;
-        occupancy = new Occupancy(store, spills, allowances, cutoffs, table);
-        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, occupancy, table);
-        spiller = new Spiller(store, spills, occupancy, judge);
-        footprint = new Footprint(store, listener::mostCachedBytes);
-        agreement = new Agreement(store);
-        closes = new Closes(store, spills, holds, cutoffs, allowances, judge);
-        imports = new Imports(store, tenure, early, table, holds, closes, judge);
-        store.whenCached(this::reportSize);
-        // By the time of a split, the lateness may be far shorter than the first one.
-        clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
+        state = new PartitionState(spec, log, spillLog, hashSeed);
+        runner = new EntryRunner(state);
+        footprint = new Footprint(state.store, listener::mostCachedBytes);
+        state.store.whenCached(this::reportSize);
     }
 
     public PartitionSpec spec() {
@@ -103,25 +64,25 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public BlockStore store() {
-        return store;
+        return state.store;
     }
 
     public boolean lacksAnyOf(List<Column> nullable) {
-        return nullable.size() > store.schema().nullableColumns().size();
+        return nullable.size() > state.store.schema().nullableColumns().size();
     }
 
     /** Null unless it is a table's. */
     public @Nullable TableHistory table() {
-        return table;
+        return state.table;
     }
 
     /** What the next extract of a split's child must skip. */
     public int imported() {
-        return imports.taken();
+        return state.imports.taken();
     }
 
     public Spills spills() {
-        return spills;
+        return state.spills;
     }
 
     /**
@@ -133,43 +94,43 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public boolean needsRecall() {
-        return spiller.wantsEarlyRecall(occupancy.room())
-                || (spills.oldestSlide() <= store.closedThrough() + 1 && releaseAtMs() <= clockMs);
+        return state.spiller.wantsEarlyRecall(state.occupancy.room())
+                || (state.spills.oldestSlide() <= state.store.closedThrough() + 1 && releaseAtMs() <= state.clockMs);
     }
 
     /** Whether an entry with this room would take readings off the heap. */
     public boolean canMakeRoom(Room room) {
-        return spiller.canMakeRoom(room);
+        return state.spiller.canMakeRoom(room);
     }
 
     /** What it remembers of the slides past its fence. */
     public RefusedRows refusedPastFence() {
-        return cutoffs.refusals().rowsPast(tenure.through());
+        return state.cutoffs.refusals().rowsPast(state.tenure.through());
     }
 
     /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
     public Command.Recall recall(long mostBytes) {
-        return spiller.recall(finalThrough(), mostBytes);
+        return state.spiller.recall(finalThrough(), mostBytes);
     }
 
     /** The slides up to this one close with the readings that they have, at the latest once those are recalled. */
     public long finalThrough() {
-        return Math.min(closableThrough(clockMs), cutoffs.lateThrough());
+        return Math.min(closableThrough(state.clockMs), state.cutoffs.lateThrough());
     }
 
     /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
     public @Nullable Command preamble() {
-        return holds.recount(spec.origin());
+        return state.holds.recount(spec.origin());
     }
 
     /** At the leader, what lets the other replicas check themselves against it. It must come first in an entry. */
     public @Nullable Command testimony() {
-        return agreement.testimony();
+        return state.agreement.testimony();
     }
 
     @Override
     public @Nullable String flaw() {
-        return agreement.flaw();
+        return state.agreement.flaw();
     }
 
     @Override
@@ -184,79 +145,77 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public Allowances allowances() {
-        return allowances;
+        return state.allowances;
     }
 
     public Tenure tenure() {
-        return tenure;
+        return state.tenure;
     }
 
     /** How far a clock lets this partition close: not past its fence, and not at all until its imports are in. */
     public long closableThrough(long atMs) {
-        return store.closedThrough() < tenure.after()
-                ? store.closedThrough()
-                : Math.min(cutoffs.dueThrough(atMs), tenure.through());
+        return state.closableThrough(atMs);
     }
 
     /** When a slide that is due, but still open, will close with no word from the leader. Long.MAX_VALUE if there is none. */
     public long releaseAtMs() {
-        return closableThrough(clockMs) > store.closedThrough() ? holds.releaseAtMs() : Long.MAX_VALUE;
+        return closableThrough(state.clockMs) > state.store.closedThrough()
+                ? state.holds.releaseAtMs()
+                : Long.MAX_VALUE;
     }
 
     public Holds holds() {
-        return holds;
+        return state.holds;
     }
 
     public EarlyCloses early() {
-        return early;
+        return state.early;
     }
 
     /** Whether the next slide to close early is its parent's. */
     public boolean wantsEarlyImport() {
-        return imports.wantsEarly();
+        return state.imports.wantsEarly();
     }
 
     /** Whether a slide is the next to close early, and has every reading that came in time for it. */
     public boolean mayCloseEarly(long slide) {
-        return timing().closesEarly()
-                && slide == early.through() + 1
-                && tenure.owns(slide)
-                && slide <= cutoffs.dueThrough(clockMs)
-                && !loans.mayInclude(slide);
+        return state.mayCloseEarly(slide);
     }
 
     /** The newest slide that takes no more readings, whether or not it has closed yet. */
     public long lateThrough() {
-        return cutoffs.lateThrough();
+        return state.cutoffs.lateThrough();
     }
 
     public Timing timing() {
-        return cutoffs.timing();
+        return state.cutoffs.timing();
     }
 
     public Timetable timetable() {
-        return cutoffs.timetable();
+        return state.cutoffs.timetable();
     }
 
     /** The newest slide that a batch which arrives at this time is sure to be too late for. */
     public long closedOrDueThrough(long arrivalMs) {
 
         boolean mayStayOpen = timing().outage() != null || releaseAtMs() != Long.MAX_VALUE;
-        return mayStayOpen ? store.closedThrough() : Math.max(store.closedThrough(), closableThrough(arrivalMs));
+        return mayStayOpen
+                ? state.store.closedThrough()
+                : Math.max(state.store.closedThrough(), closableThrough(arrivalMs));
     }
 
     public long clockMs() {
-        return clockMs;
+        return state.clockMs;
     }
 
     /** The newest slide that closed at least {@code remember} before a time. */
     public long forgottenThrough(long atMs) {
-        return cutoffs.forgottenThrough(atMs);
+        return state.cutoffs.forgottenThrough(atMs);
     }
 
     /** Key ids must keep their meaning in every block that a resend can be checked against. */
     public long safeFloor(long floor) {
-        return Math.min(floor, forgottenThrough(clockMs));
+        return state.safeFloor(floor);
     }
 
     /**
@@ -264,8 +223,8 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
      * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
      */
     public Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs, long searchedSpills) {
-        long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
-        return new Command.Ingest(stamp, arrivalMs, judge.number(sent, activeAfter), searchedSpills);
+        long activeAfter = Math.max(state.store.floor(), forgottenThrough(Math.max(state.clockMs, arrivalMs)) + 1);
+        return new Command.Ingest(stamp, arrivalMs, state.judge.number(sent, activeAfter), searchedSpills);
     }
 
     /** Names who copies the spills of another replica's snapshot, given that replica. Until then none is taken. */
@@ -280,55 +239,21 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Override
     public Object apply(long index, byte[] encoded) {
-        List<Object> results = new ArrayList<>();
         if (stopped || flaw() != null) {
-            return new Results(results);
+            return new Results(List.of());
         }
         Entry entry = Entry.decode(encoded);
-        long closedBefore = store.closedThrough();
-        long earlyBefore = early.through();
-        keepInStep(entry);
+        long closedBefore = state.store.closedThrough();
+        long earlyBefore = state.early.through();
+        runner.keepInStep(entry);
         if (flaw() != null) {
-            return new Results(results);
+            return new Results(List.of());
         }
-        closes.beginEntry();
-        if (store.widen(entry.nullable())) {
-            judge.followColumns();
-        }
-        holds.follow(entry.version());
-        imports.followTiles(entry.version() >= Formats.TILES);
-        allowances.learn(entry.terms());
-        long endMs = Math.max(clockMs, entry.clockMs());
-        followTerms(entry, endMs);
-        occupancy.follow(entry);
-        judge.follow(entry);
-        if (entry.version() >= Formats.ANY_SPILLS) {
-            spiller.makeRoom(entry.room());
-        }
-        loans.answeredBefore(entry.answeredBeforeMs());
-        for (Command command : entry.commands()) {
-            results.add(run(command, endMs));
-        }
-        advanceClock(entry.clockMs());
-        if (holds.any()) {
-            if (holds.old() != null) {
-                oldHolds().noteGains(clockMs);
-            }
-            spiller.stowHeld(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), entry);
-        }
-        store.raiseFloor(safeFloor(entry.floor()));
-        if (table != null) {
-            table.follow(store.floor(), entry.room().isCrowdedBy(occupancy.usedRoom()));
-        }
-        if (entry.version() >= Formats.FREED_KEYS) {
-            store.keys().freeThrough(store.floor());
-        }
-        early.forgetOld();
-        agreement.note(index, judge.savedInEntry());
+        List<Object> results = runner.run(index, entry);
         reportSize();
-        if (store.closedThrough() > closedBefore) {
+        if (state.store.closedThrough() > closedBefore) {
             listener.slidesClosed();
-        } else if (early.through() > earlyBefore) {
+        } else if (state.early.through() > earlyBefore) {
             listener.slideClosedEarly();
         }
         return new Results(results);
@@ -341,8 +266,8 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         byte[] snapshot = state();
         unnamedByLastTwo = unnamedByLast;
-        unnamedByLast = spills.needed().after();
-        return log.get().force().thenCombine(spills.force(), (_, _) -> snapshot);
+        unnamedByLast = state.spills.needed().after();
+        return log.get().force().thenCombine(state.spills.force(), (_, _) -> snapshot);
     }
 
     @Override
@@ -352,28 +277,13 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     /** The bytes of a snapshot that is not to be stored here. */
     public byte[] state() {
-        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.likelyWrittenBytes() + spills.heapBytes()));
-        new SnapshotHead(Formats.VERSION, neededBytes(), store.closedThrough(), spills.needed())
-                .write(out)
-                .putSigned(clockMs);
-        tenure.write(out);
-        allowances.write(out);
-        cutoffs.write(out);
-        holds.write(out);
-        loans.write(out);
-        store.write(out);
-        spills.write(out);
-        early.write(out);
-        if (table != null) {
-            table.write(out);
-        }
-        return out.toBytes();
+        return state.toBytes();
     }
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
         SnapshotHead head = SnapshotHead.read(new ByteReader(snapshot));
-        return listener.mayGrowBy(head.neededBytes() - neededBytes())
+        return listener.mayGrowBy(head.neededBytes() - state.neededBytes())
                 .thenCompose(fits -> fits && !stopped
                         ? spillsSecured.apply(head.spills(), sender)
                         : CompletableFuture.completedFuture(false))
@@ -389,27 +299,9 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         ByteReader in = new ByteReader(snapshot);
         SnapshotHead head = SnapshotHead.read(in);
-        int version = head.version();
         unnamedByLast = head.spills().after();
         unnamedByLastTwo = unnamedByLast;
-        clockMs = in.getSigned();
-        tenure.restore(in);
-        allowances.restore(in, version);
-        cutoffs.restore(in, version, allowances.terms(), clockMs);
-        holds.restore(in, version, head.closedThrough());
-        loans.restore(in, version);
-        store.restore(in, Formats.openKindsIn(version));
-        if (version < Formats.SPILLS) {
-            spills.clear();
-        } else {
-            spills.restore(in);
-        }
-        early.restore(in, version >= Formats.EARLY_CLOSES);
-        if (table != null) {
-            table.restore(in);
-        }
-        judge.followColumns();
-        agreement.restored();
+        state.restore(head, in);
         reportSize();
         listener.restored();
     }
@@ -420,44 +312,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     public long openBytes() {
-        return Room.bytesOf(store.schema(), 0, occupancy.openWeight()) + occupancy.tableBytes();
-    }
-
-    /** The same at every replica. A free id weighs a quarter of a key, but takes up to three quarters of its heap. */
-    private long neededBytes() {
-        int freeIds = store.keys().idLimit() - store.keys().size();
-        return Room.bytesOf(store.schema(), store.keys().weight() + freeIds / 2, occupancy.openWeight())
-                + occupancy.tableBytes();
-    }
-
-    /** Does nothing at a replica that matches its leader. */
-    private void keepInStep(Entry entry) {
-        // Some replicas have closed every slide up to the floor.
-        long closed = spills.oldestSlide() <= entry.floor() ? entry.floor() : Long.MIN_VALUE;
-        if (!entry.commands().isEmpty() && entry.commands().getFirst() instanceof Command.Witness witness) {
-            witness.outcomes().forEach(agreement::compare);
-            closed = Math.max(closed, witness.outcomes().getLast().closedThrough());
-        }
-        if (flaw() == null && closed > store.closedThrough()) {
-            try {
-                closes.catchUp(Math.min(closed, closableThrough(clockMs)), clockMs);
-            } catch (MissingSlidesException missing) {
-                agreement.part("lacks readings that only it had spilled: " + missing.getMessage());
-            }
-        }
-    }
-
-    private void followTerms(Entry entry, long endMs) {
-        boolean heldNothing = cutoffs.isLiveWithoutOutage();
-        cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, store.closedThrough());
-        Outage outage = timing().outage();
-        if (heldNothing && outage != null && !cutoffs.oldRules() && holds.old() != null) {
-            oldHolds().outageAdded(outage, endMs);
-        }
-    }
-
-    private OldHolds oldHolds() {
-        return Objects.requireNonNull(holds.old(), "an entry has a command of an older format");
+        return Room.bytesOf(state.store.schema(), 0, state.occupancy.openWeight()) + state.occupancy.tableBytes();
     }
 
     private void reportSize() {
@@ -465,82 +320,13 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
             return;
         }
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
-        boolean retired = store.closedThrough() >= tenure.through();
+        boolean retired = state.store.closedThrough() >= state.tenure.through();
         listener.resized(
-                footprint.bytes(occupancy.chargedWeight())
-                        + allowances.heapBytes()
-                        + occupancy.tableBytes()
-                        + early.heapBytes()
-                        + holds.habits().heapBytes(),
-                retired ? 0 : store.keys().weight());
-    }
-
-    private Object run(Command command, long endMs) {
-        switch (command) {
-            case Command.Ingest ingest -> {
-                advanceClock(ingest.arrivalMs());
-                return judge.judge(ingest, clockMs);
-            }
-            case Command.Lend lend -> {
-                return allowances.lend(lend, occupancy::hasRoom);
-            }
-            case Command.Close(long through) -> cutoffs.closeThrough(through, endMs);
-            case Command.CloseEarly close -> {
-                if (mayCloseEarly(close.slide()) && close.first() == (early.present() == null)) {
-                    early.closeNext(close.fallen(), close.back(), clockMs);
-                }
-            }
-            case Command.ImportEarly(EarlySlide slide) -> imports.takeIn(slide, clockMs);
-            case Command.Settle settle ->
-                Optional.ofNullable(early.present())
-                        .ifPresent(hold -> hold.settle(settle.homes(), settle.quietSinceMs()));
-            case Command.Remember(RefusedRows rows) -> rows.digests().forEach(judge::remember);
-            case Command.Forget(RefusedRows rows) -> cutoffs.refusals().forget(rows);
-            case Command.Receive(LoanReply reply) -> allowances.receive(reply);
-            case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
-            case Command.Fence(long atLeast) -> {
-                return tenure.fence(Math.max(Math.max(atLeast, newestInUse()), newestAskedFor()));
-            }
-            case Command.Inherit(long parentFence) -> {
-                tenure.inherit(parentFence);
-                cutoffs.refusals().inherit(endMs);
-            }
-            case Command.Answer answer -> oldHolds().hearOfParentsSilence(answer.silentThrough());
-            case Command.Foresee foresee -> oldHolds().foresee(foresee.sequel(), foresee.askedAtMs(), endMs);
-            case Command.Recount recount -> holds.takeIn(recount);
-            case Command.Await(long through) -> holds.backlog().holdThrough(through);
-            case Command.ClosedEverywhere(long through) -> holds.closedEverywhere(through);
-            case Command.Import(Extract extract) -> imports.takeIn(extract, clockMs);
-            case Command.Recall(List<Spills.Returned> pages) -> {
-                pages.forEach(spills::takeBack);
-                judge.recount();
-            }
-            case Command.Witness _ -> {}
-            case Command.Sync _ -> {
-                // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
-                return Math.max(newestInUse(), StreamSchema.slideOf(endMs));
-            }
-        }
-        return command;
-    }
-
-    private long newestInUse() {
-        long newestLate = Math.max(cutoffs.newestLate(), early.through());
-        return Math.max(Math.max(store.newestSlide(), newestLate), allowances.newestDealings());
-    }
-
-    /** A loan for a slide past the fence would be lost to everyone, and one may be on its way for any up to this. */
-    private long newestAskedFor() {
-        return cutoffs.oldRules()
-                ? Long.MIN_VALUE
-                : Math.max(loans.newest(), allowances.newestDealings() + Allowances.LOAN_SLIDES_AHEAD);
-    }
-
-    private void advanceClock(long stampMs) {
-        clockMs = Math.max(clockMs, stampMs);
-        cutoffs.advance(clockMs);
-        long due = Math.min(Math.min(closableThrough(clockMs), loans.freeThrough()), spills.oldestSlide() - 1);
-        closes.closeReleased(due, clockMs);
-        holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), clockMs);
+                footprint.bytes(state.occupancy.chargedWeight())
+                        + state.allowances.heapBytes()
+                        + state.occupancy.tableBytes()
+                        + state.early.heapBytes()
+                        + state.holds.habits().heapBytes(),
+                retired ? 0 : state.store.keys().weight());
     }
 }
