@@ -23,6 +23,6 @@ At first that slide outlived a start of the whole cluster. `RestoreTest` then sh
 
 ## What is left
 
-**A table's lost change outlives its gap.** A later window joins to the row as the last copy has it, and has no `gap`. In one history the lost logs moved home 17, in another they added a home that the copy has never heard of, and in a third they held nothing. The survivors have the same bytes in all three. So the only safe label is a gap on every result that looks up a key which has not been written since, or finds none. For most tables that is every result for ever, and the label would then hide the next real gap. A restore has the same limit, and the manual says to send the rows again. `LaggingSurvivorTest.aJoinHasAGapWhereItsTableHasLostAChange` stays marked.
+**A table's lost change outlives its gap.** A later window joins to the row as the last copy has it, and has no `gap`. In one history the lost logs moved home 17, in another they added a home that the copy has never heard of, and in a third they held nothing. The survivors have the same bytes in all three. So the only safe label is a gap on every result that looks up a key which has not been written since, or finds none. For most tables that is every result for ever, and the label would then hide the next real gap. A restore has the same limit, and the manual says to send the rows again. That was [mended later](table-in-doubt.md).
 
 Under a manual clock, open seconds get no gap, as after a restore: they wait for their readings to be sent again.

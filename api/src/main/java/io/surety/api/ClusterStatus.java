@@ -60,6 +60,7 @@ public record ClusterStatus(
      * @param now in epoch seconds; null until a manual clock starts
      * @param held null if no second is, or while the controller does not answer
      * @param refused null while the controller does not answer
+     * @param inDoubt whether it is a table that may have lost changes, and has not been confirmed since
      */
     public record StreamStatus(
             String name,
@@ -67,6 +68,7 @@ public record ClusterStatus(
             @Nullable BigDecimal now,
             @Nullable Refused refused,
             @Nullable Held held,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean inDoubt,
             List<PartitionStatus> partitions,
             List<RangeStatus> valueRanges) {}
 

@@ -72,6 +72,9 @@ public interface Gateway {
         return ticket().thenCompose(ticket -> deleteStream(name, ticket));
     }
 
+    /** Declares that a table lacks none of its changes any more, which ends the gaps of its joins. */
+    CompletableFuture<Void> confirmTable(String name, Ticket ticket);
+
     /** Starts, advances or seals a manual clock. Completes once every partition would judge by it. */
     CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket);
 

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             RemoveCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ConfirmCommand.class,
             ApplyCommand.class,
             DeleteCommand.class,
             IngestCommand.class,

@@ -63,6 +63,7 @@ final class RestoreCommand implements Callable<Integer> {
         noticeNs = System.nanoTime() + NOTICE_GAP_NS;
         ClusterStatus status = Wholeness.await(nodes, this::notice);
         System.out.println("Cluster " + status.cluster() + " is serving. Start its writers and subscribers afresh.");
+        ConfirmCommand.printDoubts(status);
         return 0;
     }
 

@@ -57,6 +57,7 @@ final class StatusCommand implements Callable<Integer> {
             System.out.println("Cluster " + status.cluster() + (status.singleMachine() ? ", on a single machine." : ".")
                     + " It is set to survive " + status.survive() + ", and could lose " + status.canLose() + " now.");
         }
+        ConfirmCommand.printDoubts(status);
         new Table("node", "url", "state", "zone", "cpu", "role")
                 .print(
                         status.nodes(),

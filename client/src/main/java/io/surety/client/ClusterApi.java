@@ -33,7 +33,7 @@ import java.util.regex.Pattern;
 public final class ClusterApi {
     private static final String STATUS = "/v1/status";
     private static final Pattern TAKES_A_TICKET = Pattern.compile(
-            "/v1/(apply|survive|(tasks|streams|webhooks)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
+            "/v1/(apply|survive|(tasks|streams|webhooks)/[^/]+|streams/[^/]+/(clock|confirm)|nodes/[^/]+/drain)(\\?.*)?");
     private static final Pattern TICKET = Pattern.compile("\"ticket\":\"([^\"]+)\"");
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -102,6 +102,11 @@ public final class ClusterApi {
 
     public void deleteStream(String name) throws InterruptedException {
         delete("/v1/streams/" + URLEncoder.encode(name, UTF_8));
+    }
+
+    /** Declares that whatever a table lost in a removal has been sent again. */
+    public void confirmTable(String name) throws InterruptedException {
+        post("/v1/streams/" + URLEncoder.encode(name, UTF_8) + "/confirm", "application/json", "");
     }
 
     public void deleteWebhook(String name) throws InterruptedException {

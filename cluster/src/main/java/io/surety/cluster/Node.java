@@ -138,6 +138,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> confirmTable(String name, Ticket ticket) {
+        return done(serve(requests -> requests.confirmTable(name, ticket)));
+    }
+
+    @Override
     public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
         return serve(requests -> requests.moveClock(stream, move, ticket));
     }

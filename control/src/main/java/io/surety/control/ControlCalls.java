@@ -26,6 +26,9 @@ public final class ControlCalls {
     /** A stream, task or webhook to delete. */
     public record Delete(String name, Request request) {}
 
+    /** A table whose user has sent again whatever it lost. */
+    public record Confirm(String table, Request request) {}
+
     /** What a manifest did, and the version that holds it. */
     public record Outcome(Applied applied, long version) {}
 
@@ -78,6 +81,7 @@ public final class ControlCalls {
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_WEBHOOK = edit("delete-webhook", Codec.json(Delete.class));
+    public static final Method<Confirm, Long> CONFIRM_TABLE = edit("confirm-table", Codec.json(Confirm.class));
     public static final Method<Sent, Long> WEBHOOKS_SENT = edit("webhooks-sent", Codec.json(Sent.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));

@@ -51,10 +51,11 @@ class ClusterApiTest {
         api.deleteTask("total");
         api.advanceClock("readings", 1_000);
         api.drainNode("n4", true);
+        api.confirmTable("homes");
         api.apply(MANIFEST, false);
 
-        assertThat(tickets).hasSize(10);
-        assertThat(tickets.stream().distinct()).hasSize(5);
+        assertThat(tickets).hasSize(12);
+        assertThat(tickets.stream().distinct()).hasSize(6);
     }
 
     @Test

@@ -402,6 +402,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> confirmTable(String name, Ticket ticket) {
+        return note("confirm " + name, ticket);
+    }
+
+    @Override
     public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
         return note("clock " + stream + " " + move.nowMs(), ticket)
                 .thenApply(_ -> new ClockState(null, move.seal(), List.of()));

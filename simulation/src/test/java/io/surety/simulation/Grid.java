@@ -140,6 +140,13 @@ final class Grid {
                         .toList());
     }
 
+    void confirm(String... names) {
+        for (String name : names) {
+            Gateway gateway = cluster.gateway(contact());
+            simulation.await(gateway.confirmTable(name, simulation.await(gateway.ticket())));
+        }
+    }
+
     /** Sets manual clocks to an epoch second. */
     void advance(long second, String... names) {
         for (String name : names) {

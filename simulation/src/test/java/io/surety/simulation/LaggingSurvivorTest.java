@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.api.ClusterStatus.StreamStatus;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -28,6 +30,9 @@ class LaggingSurvivorTest {
               copy: {sql: SELECT a FROM early, contract: {ceiling: 6s, fallback: {inherit: true}}}
             """.replace(
                     "$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + WINDOW + "' SECOND)");
+    private static final String JOINED =
+            "tasks:\n" + TASKS.substring(TASKS.indexOf("  joined:"), TASKS.indexOf("  early:"));
+    private static final long START = 1_700_000_000;
 
     private Grid grid = new Grid(1, 5);
 
@@ -40,6 +45,8 @@ class LaggingSurvivorTest {
         grid.cluster.machine(lagging).kill();
         grid.run(15);
         TwoLostNodes.loseAndRecover(grid, lagging, emptied, removed);
+        // The sums that are checked do not depend on the table's rows.
+        grid.confirm("homes");
         grid.run(35);
         grid.cluster.awaitServing();
 
@@ -88,24 +95,72 @@ class LaggingSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a gap covers the lost seconds, and a change outlives them",
-            withExceptions = AssertionError.class)
     void aJoinHasAGapWhereItsTableHasLostAChange() {
         assertThat(joinAfterItsTableLostAChange().get("quality").has("gap")).isTrue();
+    }
+
+    @Test
+    void theGapEndsWithTheWindowsThatSawTheTableBeforeItWasConfirmed() {
+        JsonNode doubtful = joinAfterItsTableLostAChange();
+        grid.apply("tasks: {copy: {sql: 'SELECT feeder, a FROM joined', contract: {ceiling: 6s}}}");
+        grid.apply(JOINED.replace("joined:", "later:").replace("LEFT JOIN", "JOIN"));
+        grid.advance(START + 50, "homes", "readings");
+        assertThat(tablesInDoubt()).containsExactly("homes");
+
+        grid.send("homes", List.of(Map.of("ts", (START + 50) * 1000, "home", 17L, "feeder", "south")));
+        grid.send("readings", List.of(Map.of("ts", (START + 55) * 1000, "home", 17L, "a", 1L)));
+        grid.run(3);
+        grid.confirm("homes");
+        grid.advance(START + 70, "homes", "readings");
+        grid.confirm("homes");
+
+        assertThat(tablesInDoubt()).isEmpty();
+        assertThat(grid.results("joined", START + 25, START + 25)).containsExactly(doubtful);
+        for (String task : List.of("joined", "copy", "later")) {
+            List<JsonNode> results = grid.results(task, START + 60, START + 61);
+            assertThat(results)
+                    .as(task)
+                    .map(result -> result.get("quality").has("gap"))
+                    .containsExactly(true, false);
+            assertThat(Grid.rowsOf(results.getLast())).containsExactly(Map.of("feeder", "south", "a", 1L));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDoubtOutlivesARestore(boolean fromDirectories) {
+        var _ = joinAfterItsTableLostAChange();
+        if (fromDirectories) {
+            grid.salvage();
+        } else {
+            grid.restore(1);
+        }
+        grid.advance(START + 70, "homes", "readings");
+
+        assertThat(tablesInDoubt()).containsExactly("homes");
+        assertThat(grid.results("joined", START + 60, START + 60)
+                        .getFirst()
+                        .get("quality")
+                        .has("gap"))
+                .isTrue();
+    }
+
+    private Stream<String> tablesInDoubt() {
+        return grid.cluster.status(grid.contact()).streams().stream()
+                .filter(StreamStatus::inDoubt)
+                .map(StreamStatus::name);
     }
 
     private JsonNode joinAfterItsTableLostAChange() {
         String terms = "key: [home], time: ts, lateness: 1s, ahead: 10m, clock: manual, partitions: 1";
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, " + terms + "}}");
         grid.apply("tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, " + terms + "}}");
-        grid.apply("tasks:\n" + TASKS.substring(TASKS.indexOf("  joined:"), TASKS.indexOf("  early:")));
-        long start = 1_700_000_000;
-        grid.advance(start, "homes", "readings");
-        grid.send("homes", List.of(Map.of("ts", start * 1000, "home", 17L, "feeder", "north")));
-        grid.send("readings", List.of(Map.of("ts", (start + 20) * 1000, "home", 17L, "a", 1L)));
+        grid.apply(JOINED);
+        grid.advance(START, "homes", "readings");
+        grid.send("homes", List.of(Map.of("ts", START * 1000, "home", 17L, "feeder", "north")));
+        grid.send("readings", List.of(Map.of("ts", (START + 20) * 1000, "home", 17L, "a", 1L)));
         grid.run(3);
-        grid.advance(start + 6, "homes", "readings");
+        grid.advance(START + 6, "homes", "readings");
         grid.run(5);
         int lagging = grid.cluster.indexOf(Collections.min(grid.cluster.status(0).streams().stream()
                 .filter(stream -> stream.name().equals("homes"))
@@ -115,18 +170,18 @@ class LaggingSurvivorTest {
                 .getFirst()
                 .replicas()));
         grid.cluster.machine(lagging).kill();
-        grid.send("homes", List.of(Map.of("ts", (start + 7) * 1000, "home", 17L, "feeder", "south")));
+        grid.send("homes", List.of(Map.of("ts", (START + 7) * 1000, "home", 17L, "feeder", "south")));
         grid.run(8);
-        grid.advance(start + 10, "homes");
+        grid.advance(START + 10, "homes");
         grid.run(15);
 
         TwoLostNodes.loseAndRecover(grid, lagging, 3, 4);
         // Only the replicas that ran all along are left to answer.
         grid.cluster.machine(lagging).kill();
         grid.run(3);
-        grid.advance(start + 30, "homes", "readings");
+        grid.advance(START + 30, "homes", "readings");
 
-        return grid.results("joined", start + 25, start + 25).getFirst();
+        return grid.results("joined", START + 25, START + 25).getFirst();
     }
 
     @Test

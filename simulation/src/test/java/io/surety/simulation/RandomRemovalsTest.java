@@ -74,8 +74,7 @@ class RandomRemovalsTest {
             assertThat(hasGap(results.getLast())).as("%s", results.getLast()).isFalse();
             for (JsonNode result : results) {
                 long end = result.get("window_end").asLong();
-                // A table's lost change outlives its gap: see LaggingSurvivorTest.
-                if (!hasGap(result) && (end <= removedAt || end > healedAt)) {
+                if (!hasGap(result)) {
                     assertThat(Grid.rowsOf(result))
                             .as(
                                     "seed %d, removal at %d: %s: %s",
@@ -90,7 +89,9 @@ class RandomRemovalsTest {
     private static long rewriteTables(Grid grid) {
         grid.run(5);
         grid.rewriteTables();
-        grid.run(REACH_SECONDS);
+        grid.run(1);
+        grid.confirm("homes", "feeders");
+        grid.run(REACH_SECONDS - 1);
         return now(grid);
     }
 

@@ -141,6 +141,12 @@ public final class ClientRequests {
         return delete(ControlCalls.DELETE_STREAM, name, ticket);
     }
 
+    public CompletableFuture<ControlState> confirmTable(String name, Ticket ticket) {
+        ControlCalls.Confirm order = new ControlCalls.Confirm(name, new Request(ticket));
+        return Async.then(
+                loop, control.ask(ControlCalls.CONFIRM_TABLE, order, ControlView.PATIENCE_MS), announcer::announce);
+    }
+
     public CompletableFuture<ClockState> moveClock(String name, ClockMove move, Ticket ticket) {
         checkClockTime("now", move.nowMs(), 1);
         checkClockTime("seal", move.seal(), 1000);

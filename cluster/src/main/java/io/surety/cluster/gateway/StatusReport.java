@@ -231,6 +231,7 @@ public final class StatusReport {
                 clockMs == ClusterClock.UNKNOWN ? null : Seconds.of(clockMs),
                 refused,
                 held,
+                state.map().backups().doubts(stream),
                 partitions,
                 ranges);
     }

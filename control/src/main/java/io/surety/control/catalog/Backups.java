@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The backups that are being taken of a cluster, and the time that restores have given up before it.
  *
- * @param gaps each stream's oldest first. None changes once it is listed.
+ * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
  */
 public record Backups(
@@ -59,21 +60,48 @@ public record Backups(
      *
      * @param decided by task id, the last result that was decided before the backup. Those keep their labels.
      * @param openAfter the slide past which readings are taken again, though some that were sent ahead are lost; null for {@code to}
+     * @param doubt null unless a removal lost a table's changes
      */
     public record Gap(
             long streamId,
             long from,
             long to,
             SortedMap<Long, Long> decided,
-            @Nullable Long openAfter) {
+            @Nullable Long openAfter,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Doubt doubt) {
         public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
-            this(streamId, from, to, decided, null);
+            this(streamId, from, to, decided, null, null);
         }
 
         boolean touches(TaskEntry task, long windowEnd) {
             return task.streamId() == streamId
                     && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
-                    && windowEnd - GlobalWindow.longestSeconds(task.plan()) < to;
+                    && windowEnd <= lastResultOf(task);
+        }
+
+        private long lastResultOf(TaskEntry task) {
+            Long wholeFrom = doubt == null ? Long.valueOf(to) : doubt.confirmedFrom;
+            return wholeFrom == null
+                    ? Long.MAX_VALUE
+                    : Math.max(to, wholeFrom) + GlobalWindow.longestSeconds(task.plan()) - 1;
+        }
+
+        private boolean doubts(StreamEntry table) {
+            return doubt != null && doubt.equals(Doubt.of(table));
+        }
+    }
+
+    /**
+     * A table's lost change outlives the time in which it was made. Only its user knows when none is missing any more.
+     *
+     * @param confirmedFrom the epoch second from which the table is whole again; null until its user has said so
+     */
+    public record Doubt(long tableId, @Nullable Long confirmedFrom) {
+        /** What a gap in a stream leaves. */
+        public static @Nullable Doubt of(StreamEntry source) {
+            return source.schema().ofTable() ? new Doubt(source.id(), null) : null;
         }
     }
 
@@ -115,7 +143,7 @@ public record Backups(
         List<Gap> inherited = new Graph(map)
                 .streamsBehind(derived).stream()
                         .flatMap(source -> before.gaps.stream().filter(gap -> gap.streamId == source.id()))
-                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>()))
+                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, gap.doubt))
                         .distinct()
                         .sorted(Comparator.comparingLong(Gap::from))
                         .toList();
@@ -128,6 +156,22 @@ public record Backups(
         }
     }
 
+    /** Ends a table's doubts after the present second, in which its rows may only just have come. */
+    static void confirm(Draft draft, StreamEntry table) {
+        Backups before = draft.map().backups();
+        if (!before.doubts(table)) {
+            return;
+        }
+        Doubt ended = new Doubt(table.id(), StreamSchema.slideOf(draft.clockMs(table)));
+        List<Gap> gaps = before.gaps.stream()
+                .map(gap -> gap.doubts(table)
+                        ? new Gap(gap.streamId, gap.from, gap.to, gap.decided, gap.openAfter, ended)
+                        : gap)
+                .toList();
+        draft.put(new Backups(before.pins, gaps, before.waived));
+        draft.record("took table " + table.name() + " to be whole again", "requested");
+    }
+
     static void waiveThePast(Draft draft) {
         ClusterMap map = draft.map();
         SortedMap<Long, Long> due = new TreeMap<>();
@@ -137,6 +181,11 @@ public record Backups(
 
     Backups plus(Gap gap) {
         return new Backups(pins, Stream.concat(gaps.stream(), Stream.of(gap)).toList(), waived);
+    }
+
+    /** Whether it is a table that may still lack changes. */
+    public boolean doubts(StreamEntry stream) {
+        return gaps.stream().anyMatch(gap -> gap.doubts(stream));
     }
 
     public long waivedThrough(long streamId) {
@@ -163,7 +212,7 @@ public record Backups(
                 .reduce(Long.MIN_VALUE, Math::max);
     }
 
-    /** The gaps that a result's window overlaps, oldest first. */
+    /** The gaps that a result's window overlaps or is in doubt from, oldest first. */
     public List<Gap> gapsIn(TaskEntry task, long windowEnd) {
         return gaps.stream().filter(gap -> gap.touches(task, windowEnd)).toList();
     }
@@ -171,10 +220,8 @@ public record Backups(
     /** A slide up to which results overlap the same gaps as this one. */
     public long sameGapsThrough(TaskEntry task, long windowEnd) {
         return gaps.stream()
-                .flatMapToLong(gap -> LongStream.of(
-                        gap.from,
-                        gap.decided.getOrDefault(task.id(), gap.from),
-                        gap.to + GlobalWindow.longestSeconds(task.plan()) - 1))
+                .flatMapToLong(gap ->
+                        LongStream.of(gap.from, gap.decided.getOrDefault(task.id(), gap.from), gap.lastResultOf(task)))
                 .filter(edge -> edge >= windowEnd)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -92,7 +92,7 @@ public final class CarriedMap {
     private static boolean canGoOn(Draft draft, VertexEntry vertex) {
         return vertex.start() != null
                 && Mending.hasInputs(
-                        draft,
+                        draft.state(),
                         vertex,
                         draft.markOf(FeedId.vertex(vertex.id(), 0)).safe());
     }

@@ -167,8 +167,8 @@ public record ControlState(
                 .map(task -> new StartedTask(task, markOf(FeedId.globals(id)), markOf(FeedId.results(id))));
     }
 
-    /** Private, as only an entry of this very state is sure to have a mark. */
-    private Mark markOf(FeedId feed) {
+    /** Only an entry of this very state is sure to have a mark. */
+    Mark markOf(FeedId feed) {
         return Objects.requireNonNull(marks.get(feed.family()), feed::family);
     }
 

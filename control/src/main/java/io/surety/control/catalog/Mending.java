@@ -62,7 +62,7 @@ public final class Mending {
     }
 
     private static void computeAgain(Draft draft, StreamEntry stream, FeedId feed, long held) {
-        if (canRecompute(draft, stream, feed, held)) {
+        if (canRecompute(draft.state(), stream, feed, held)) {
             draft.lowerSafeMark(feed, held);
             draft.record("began to compute " + feed + " again after slide " + held, "it was lost with a node");
         } else {
@@ -72,8 +72,7 @@ public final class Mending {
 
     private static boolean cannotBeDerived(ControlState state, StreamEntry stream, long after) {
         StreamDefinition.Derivation derivation = stream.definition().derivation();
-        return derivation != null
-                && !keeps(new Draft(state, 0), state.map().feedOf(Source.vertex(derivation.vertex())), after);
+        return derivation != null && !keeps(state, state.map().feedOf(Source.vertex(derivation.vertex())), after);
     }
 
     /**
@@ -147,38 +146,40 @@ public final class Mending {
                         .forEach(task -> standing.put(
                                 task.id(),
                                 draft.markOf(FeedId.results(task.id())).safe()));
-                draft.put(draft.map().backups().plus(new Backups.Gap(each.id(), from, to, standing, openAfter)));
+                draft.put(draft.map()
+                        .backups()
+                        .plus(new Backups.Gap(each.id(), from, to, standing, openAfter, Backups.Doubt.of(stream))));
                 WebhookEdits.renew(draft, graph.map().tasksOf(each.id()));
             }
         }
     }
 
-    private static boolean canRecompute(Draft draft, StreamEntry stream, FeedId feed, long after) {
-        ClusterMap map = draft.map();
+    private static boolean canRecompute(ControlState state, StreamEntry stream, FeedId feed, long after) {
+        ClusterMap map = state.map();
         FeedId blocks = FeedId.blocks(stream.id(), 0);
         if (feed.kind() == FeedId.Kind.COUNTS) {
             CountsEntry counts = map.counts(feed.owner()).orElseThrow();
             long from = Math.max(after, counts.start());
-            return keeps(draft, blocks, from) && counts.layoutAt(from + 1).isPresent();
+            return keeps(state, blocks, from) && counts.layoutAt(from + 1).isPresent();
         }
         if (feed.kind() == FeedId.Kind.ROWS) {
             TaskEntry task = map.task(feed.owner()).orElseThrow();
-            return keeps(draft, blocks, KeyedOperators.readsAfter(task.plan(), after))
-                    && keeps(draft, FeedId.globals(task.id()), after);
+            return keeps(state, blocks, KeyedOperators.readsAfter(task.plan(), after))
+                    && keeps(state, FeedId.globals(task.id()), after);
         }
-        return hasInputs(draft, map.vertex(feed.owner()).orElseThrow(), after);
+        return hasInputs(state, map.vertex(feed.owner()).orElseThrow(), after);
     }
 
     /** Whether a vertex's output past a slide can still be made. */
-    static boolean hasInputs(Draft draft, VertexEntry vertex, long after) {
+    static boolean hasInputs(ControlState state, VertexEntry vertex, long after) {
         return vertex.vertex().inputs().stream()
                 .allMatch(edge -> keeps(
-                        draft, draft.map().feedOf(edge.from()), edge.history().readsAfter(after)));
+                        state, state.map().feedOf(edge.from()), edge.history().readsAfter(after)));
     }
 
-    private static boolean keeps(Draft draft, FeedId input, long after) {
-        return draft.markOf(input).floor()
-                <= Math.max(after, draft.map().streamOf(input).orElseThrow().origin());
+    private static boolean keeps(ControlState state, FeedId input, long after) {
+        return state.markOf(input).floor()
+                <= Math.max(after, state.map().streamOf(input).orElseThrow().origin());
     }
 
     private static List<TaskEntry> usersOf(ClusterMap map, StreamEntry stream, FeedId feed) {

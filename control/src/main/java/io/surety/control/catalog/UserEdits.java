@@ -78,6 +78,20 @@ public final class UserEdits {
         ClockEdits.move(draft, streamOf(draft, name, request), move);
     }
 
+    public static void confirmTable(Draft draft, String name, Request request) {
+        request.once(draft, () -> {
+            Backups.confirm(
+                    draft,
+                    meant(
+                            "table",
+                            name,
+                            draft.map().stream(name)
+                                    .filter(stream -> stream.schema().ofTable()),
+                            request.overtakenBy(draft).streams()));
+            return Request.NO_CHANGES;
+        });
+    }
+
     public static void drain(Draft draft, String node, boolean drain, Request request) {
         request.once(draft, () -> {
             NodeEdits.drain(draft, node, drain);

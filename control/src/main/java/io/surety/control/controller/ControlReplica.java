@@ -216,6 +216,10 @@ public final class ControlReplica {
                 order -> controller()
                         .once(order.request(), draft -> UserEdits.deleteWebhook(draft, order.name(), order.request())));
         office.serve(
+                ControlCalls.CONFIRM_TABLE,
+                order -> controller()
+                        .once(order.request(), draft -> UserEdits.confirmTable(draft, order.table(), order.request())));
+        office.serve(
                 ControlCalls.WEBHOOKS_SENT,
                 sent -> controller().edit(draft -> WebhookEdits.take(draft, sent.node(), sent.reports())));
         office.serve(

@@ -113,6 +113,11 @@ record ControlCalls(Gateway gateway) {
                 request, ticket -> gateway.deleteStream(request.name(), ticket), Map.of("deleted", request.name()));
     }
 
+    CompletableFuture<Reply> confirmTable(Request request) {
+        return change(
+                request, ticket -> gateway.confirmTable(request.name(), ticket), Map.of("confirmed", request.name()));
+    }
+
     private CompletableFuture<Reply> change(
             Request request, Function<Ticket, CompletableFuture<Void>> call, Object reply) {
         return new Tickets(gateway).use(request, ticket -> answer(call.apply(ticket), reply));

@@ -119,6 +119,7 @@ public final class Endpoints {
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
                 endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                endpoint(POST, "/v1/streams/NAME/confirm", control::confirmTable),
                 endpoint(DELETE, "/v1/webhooks/NAME", control::deleteWebhook),
                 endpoint(GET, "/v1/refused", refused::list, "after"),
                 endpoint(DELETE, "/v1/refused", refused::delete, "through"),

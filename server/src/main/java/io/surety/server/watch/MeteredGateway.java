@@ -173,6 +173,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> confirmTable(String name, Ticket ticket) {
+        return node.confirmTable(name, ticket);
+    }
+
+    @Override
     public CompletableFuture<ClockState> moveClock(String stream, ClockMove move, Ticket ticket) {
         return node.moveClock(stream, move, ticket);
     }
