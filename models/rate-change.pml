@@ -43,9 +43,15 @@ byte i;
 #define SPARE(p, slide) (SHARE(p, slide) + part[p].received[slide] - part[p].given[slide] - part[p].saved[slide])
 
 #ifdef LOANS_ARE_NOT_REPORTED
-#define USED(p, slide) (part[p].saved[slide] > 0)
+#define HAS_DEALT(p, slide) false
 #else
-#define USED(p, slide) (part[p].saved[slide] + part[p].given[slide] + part[p].received[slide] > 0)
+#define HAS_DEALT(p, slide) (part[p].given[slide] + part[p].received[slide] > 0)
+#endif
+
+#ifdef READINGS_ARE_NOT_REPORTED
+#define USED(p, slide) HAS_DEALT(p, slide)
+#else
+#define USED(p, slide) (HAS_DEALT(p, slide) || part[p].saved[slide] > TENTATIVE_SHARE(p))
 #endif
 
 #ifdef NOTICE_IS_TRUSTED

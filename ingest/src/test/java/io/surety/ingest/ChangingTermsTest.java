@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What partitions do while a stream's terms change, and with attempts that were held up meanwhile. */
@@ -42,6 +43,18 @@ class ChangingTermsTest {
 
         assertThat(stream.readingsIn(slide)).isEqualTo(4);
         assertThat(stream.host.await(partition().sync())).isGreaterThanOrEqualTo(slide);
+    }
+
+    /** The limit was 10. A second that has refused a reading must go on doing so. */
+    @ParameterizedTest
+    @CsvSource({"3, 3, false", "4, 3, true", "10, 20, false", "11, 20, true"})
+    void aSecondAheadKeepsItsTermsOnlyIfTheNewWouldHaveJudgedItOtherwise(int sent, int newLimit, boolean keeps) {
+        stream.limits.add(new Terms(Long.MIN_VALUE, 10));
+        stream.send(readings(stream.clockMs() + 8_000, sent));
+
+        stream.limits.add(new Terms(slide() + 1, newLimit, null, true));
+
+        assertThat(stream.host.await(partition().sync())).isEqualTo(slide() + (keeps ? 8 : 0));
     }
 
     @Test

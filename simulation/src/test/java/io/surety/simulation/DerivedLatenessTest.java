@@ -8,7 +8,8 @@ import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task on a derived stream closes its seconds when one on the stream itself does. */
 class DerivedLatenessTest {
@@ -57,24 +58,29 @@ class DerivedLatenessTest {
     }
 
     @Test
-    void whenAReadingFarAheadPutsAChangeOff() {
+    void whenASecondFarAheadIsOverTheNewRateAndPutsAChangeOff() {
         grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d") + BOTH);
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
         grid.send("readings", List.of(Map.of("ts", (START + 500) * 1000, "home", 1L, "plug", 1L, "a", 1L)));
+        grid.send("readings", List.of(Map.of("ts", (START + 500) * 1000, "home", 1L, "plug", 2L, "a", 1L)));
 
-        assertThat(change("clock: manual, lateness: 1h, ahead: 1d")).isEqualTo(START + 502);
+        assertThat(change("clock: manual, lateness: 1h, ahead: 1d, max_rate: 1"))
+                .isEqualTo(START + 502);
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
         assertThatBothKeepUp();
     }
 
-    @Test
-    @ExpectedToFail(value = "new terms begin after every second that is in use", withExceptions = AssertionError.class)
-    void aLongerLatenessDoesNotWaitForOneReadingFarAhead() {
-        grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d") + BOTH);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"lateness: 1h, max_rate: 500", "lateness: 1s, max_rate: 100", "lateness: 2s, max_rate: 900"})
+    void newTermsDoNotWaitForOneReadingFarAhead(String terms) {
+        grid.apply(STREAM.formatted("clock: manual, lateness: 2s, ahead: 1d, max_rate: 500") + BOTH);
         grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", START * 1000));
         grid.send("readings", List.of(Map.of("ts", (START + 80_000) * 1000, "home", 1L, "plug", 1L, "a", 1L)));
 
-        assertThat(change("clock: manual, lateness: 1h, ahead: 1d")).isLessThan(START + 20);
+        assertThat(change("clock: manual, ahead: 1d, " + terms)).isLessThan(START + 20);
+        grid.simulation.await(grid.cluster.gateway(0).advanceClock("readings", (START + 100) * 1000));
+        assertThatBothKeepUp();
     }
 
     /** Returns the first slide of the new terms. */

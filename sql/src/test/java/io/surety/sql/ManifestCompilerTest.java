@@ -83,6 +83,12 @@ class ManifestCompilerTest {
     }
 
     @Test
+    void aSecondDocumentIsNamed() {
+        assertThatThrownBy(() -> ManifestCompiler.compile("streams: {}\n---\ntasks: {}\n", NOTHING))
+                .hasMessageContainingAll("line 3", "one YAML document");
+    }
+
+    @Test
     void aStreamKeepsTheMaxRateThatARunningTaskNeeds() {
         String stream =
                 Examples.text("voltline.yaml").replaceAll("(?s)tasks:.*", "").replace("max_rate: 600000", "");

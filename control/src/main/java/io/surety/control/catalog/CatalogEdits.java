@@ -94,7 +94,7 @@ public final class CatalogEdits {
                         change.action().equals("created") ? task.first() : changedFrom(task));
     }
 
-    /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
+    /** Notes that every partition has committed a stream's first changes, and no slide past {@code inUse} needs the earlier terms. */
     public static void recordAdoption(Draft draft, long streamId, int changes, long inUse) {
         draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
@@ -211,7 +211,7 @@ public final class CatalogEdits {
         }
     }
 
-    /** The earliest slide for new terms. Their adoption moves it past any that holds readings already. */
+    /** The earliest slide for new terms. Their adoption moves it past any that they would have judged otherwise. */
     private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
         if (keepsTerms(stream, wanted)) {
             return draft.dueThrough(stream) + 1;

@@ -308,7 +308,7 @@ public record StreamEntry(
         return adoptedFrom.isEmpty() ? Long.MIN_VALUE : adoptedFrom.getLast() - 1;
     }
 
-    /** Every partition has committed its first changes, before it used any slide past {@code inUse}. */
+    /** Every partition has committed its first changes, and no slide past {@code inUse} needs the earlier terms. */
     StreamEntry withAdoptions(int changes, long inUse) {
         List<Long> slides = new ArrayList<>(adoptedFrom);
         while (forgotten() + slides.size() < changes) {

@@ -106,7 +106,7 @@ public final class Sightings {
         for (int part = 0; part < parts; part++) {
             hash = HashCommon.murmurHash3(hash)
                     + (textParts.get(part)
-                            ? Routing.hashOf(store.keys().stringPart(id, part))
+                            ? Routing.digestOf(store.keys().stringPart(id, part))
                             : store.keys().longPart(id, part));
         }
         return hash;

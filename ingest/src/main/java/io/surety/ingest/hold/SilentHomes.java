@@ -25,9 +25,14 @@ public final class SilentHomes {
     private final Rhythms rhythms;
     private final double readingsPerKey;
     private final LongSet silentBefore;
+    private final LongSet draining;
 
-    /** @param silentBefore the homes for which the newest second that has closed early is open */
-    public SilentHomes(BlockStore store, Spills spills, Habits habits, LongSet silentBefore) {
+    /**
+     * @param silentBefore the homes for which the newest second that has closed early is open
+     * @param draining the homes whose backlog is coming in
+     */
+    public SilentHomes(BlockStore store, Spills spills, Habits habits, LongSet silentBefore, LongSet draining) {
+        this.draining = draining;
         this.silentBefore = silentBefore;
         this.store = store;
         this.spills = spills;
@@ -50,11 +55,6 @@ public final class SilentHomes {
 
     public LongSet owing(Debts debts) {
         return homesOf(debts.owing());
-    }
-
-    /** The homes that lack a reading which was due, however short its gap. */
-    public LongSet lacking(Debts debts) {
-        return homesOf(union(debts.undecided(), debts.lapsed(), debts.skipped()));
     }
 
     /**
@@ -86,6 +86,11 @@ public final class SilentHomes {
         if (inDoubt && secondsComeInParts()) {
             open.addAll(homesOf(thinned(debts.second().slide(), here)));
         }
+        // A backlog may come in parts, which live readings overtake. So no gap of such a home is too short to count.
+        homesOf(union(debts.undecided(), debts.lapsed(), debts.skipped()))
+                .longStream()
+                .filter(draining::contains)
+                .forEach(open::add);
         return open;
     }
 

@@ -63,7 +63,8 @@ final class EarlyCloser {
         // A newcomer may have a backlog for the seconds up to its first reading.
         LongSet unheard = hold == null ? LongSet.of() : hold.silentOrNew();
         LongSet draining = hold == null ? LongSet.of() : hold.drainingSince(latenessAgoMs());
-        LongSet open = slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, unheard, draining, foundShort);
+        LongSet open =
+                slide <= machine.lateThrough() ? LongSet.of() : mayOwe(slide, rule(unheard, draining), foundShort);
         LongList back = SilentHomes.without(before, open);
         busy = true;
         proposer.hurry(
@@ -100,15 +101,14 @@ final class EarlyCloser {
                         _ -> quietSinceMs = Long.MIN_VALUE);
                 drained.clear();
             } else {
-                drained.removeAll(rule(LongSet.of()).owing(debtsOf(nextToCheck)));
+                drained.removeAll(rule(LongSet.of(), LongSet.of()).owing(debtsOf(nextToCheck)));
                 work += LEAST_WORK_A_SLIDE + store.keys().idLimit();
             }
         }
     }
 
-    private LongSet mayOwe(long slide, LongSet silentBefore, LongSet draining, List<Roll> foundShort) {
+    private LongSet mayOwe(long slide, SilentHomes rule, List<Roll> foundShort) {
         double below = Objects.requireNonNull(machine.timing().outage()).below();
-        SilentHomes rule = rule(silentBefore);
         Debts debts = debtsOf(slide);
         // A second whose readings have only begun to come would make every home seem silent.
         List<Debts> neighbours = LongStream.of(slide - 1, slide + 1)
@@ -117,18 +117,15 @@ final class EarlyCloser {
                         store.closedThrough() < each && each < debts.second().horizon())
                 .mapToObj(this::debtsOf)
                 .toList();
-        LongSet open = rule.mayOwe(debts, neighbours, rolls.of(debts), foundShort, below);
-        // A backlog may come in parts, which live readings overtake.
-        rule.lacking(debts).longStream().filter(draining::contains).forEach(open::add);
-        return open;
+        return rule.mayOwe(debts, neighbours, rolls.of(debts), foundShort, below);
     }
 
     private long latenessAgoMs() {
         return machine.clockMs() - machine.timing().latenessMs();
     }
 
-    private SilentHomes rule(LongSet silentBefore) {
-        return new SilentHomes(store, machine.spills(), machine.holds().habits(), silentBefore);
+    private SilentHomes rule(LongSet silentBefore, LongSet draining) {
+        return new SilentHomes(store, machine.spills(), machine.holds().habits(), silentBefore, draining);
     }
 
     private Debts debtsOf(long slide) {

@@ -211,6 +211,20 @@ public final class Allowances {
         return accounts.isEmpty() ? Long.MIN_VALUE : accounts.lastKey();
     }
 
+    /** The newest slide that has more readings than tentative terms would give it room for, or Long.MIN_VALUE. */
+    long newestPastTentativeShare() {
+        LongStream.Builder slides = LongStream.builder();
+        terms.stream()
+                .filter(Terms::tentative)
+                .findFirst()
+                .ifPresent(first -> store.forEachOpen(first.fromSlide() - 1, store.newestSlide(), (readings, slide) -> {
+                    if (readings.size() > share(slide)) {
+                        slides.add(slide);
+                    }
+                }));
+        return slides.build().max().orElse(Long.MIN_VALUE);
+    }
+
     void forgetClosed() {
         Map<Long, Account> closed = accounts.headMap(holds.lendsAfter(), true);
         closed.values().forEach(account -> heapBytes -= account.heapBytes());

@@ -158,15 +158,24 @@ final class EntryRunner {
             case Command.Witness _ -> {}
             case Command.Sync _ -> {
                 // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
-                return Math.max(newestInUse(), StreamSchema.slideOf(endMs));
+                return Math.max(newestBoundByOldTerms(), StreamSchema.slideOf(endMs));
             }
         }
         return command;
     }
 
     private long newestInUse() {
-        long newestLate = Math.max(cutoffs.newestLate(), early.through());
-        return Math.max(Math.max(store.newestSlide(), newestLate), allowances.newestDealings());
+        return Math.max(newestDecided(), store.newestSlide());
+    }
+
+    /** Readings alone do not bind a slide, if the new terms would have saved them too. */
+    private long newestBoundByOldTerms() {
+        return Math.max(newestDecided(), allowances.newestPastTentativeShare());
+    }
+
+    /** The newest slide that has closed for anyone, lent, borrowed or refused. */
+    private long newestDecided() {
+        return Math.max(Math.max(cutoffs.newestLate(), early.through()), allowances.newestDealings());
     }
 
     /** A loan for a slide past the fence would be lost to everyone, and one may be on its way for any up to this. */

@@ -83,7 +83,7 @@ public record Receivers(@Nullable Path file) {
         }
         boolean plain = "http".equals(url.getScheme());
         if (!(plain || "https".equals(url.getScheme())) || url.getHost() == null || url.getPort() > MAX_PORT) {
-            throw new Undelivered("url must be like https://HOST[:PORT]/PATH");
+            throw new Undelivered("url must be like https://HOST[:PORT]/PATH, with no underscore in HOST");
         }
         if (url.getRawUserInfo() != null) {
             throw new Undelivered("put the user and password in an Authorization header, not in url");

@@ -233,6 +233,7 @@ class SendersTest {
             {url: "http://receiver.invalid/s3cret"}             | Use https
             {url: "https://me:s3cret@HERE/"}                    | Authorization header
             {url: "ftp://HERE/s3cret"}                          | url must be
+            {url: "https://my_receiver.invalid/s3cret"}         | underscore
             {url: "https://HERE/s3cret x"}                      | must be escaped
             {url: "https://HERE/s3cret", header: x}             | its fields are
             {url: "https://HERE/", headers: {A: "s3cret\\nB"}}  | malformed

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.exc.MismatchedInputException;
 
 /**
  * A place in a manifest, which may hold nothing. Reading it as what it is not throws an error that names the place.
@@ -31,9 +32,11 @@ public record Entry(String path, String name, JsonNode node, JsonNode written) {
         } catch (JacksonException malformed) {
             TokenStreamLocation place = malformed.getLocation();
             String where = place == null ? "" : "line " + place.getLineNr() + ", column " + place.getColumnNr() + ": ";
-            throw new SuretyException(
-                    ErrorCode.INVALID_MANIFEST,
-                    where + malformed.getOriginalMessage().strip());
+            // A tree takes any input, but for more that follows it.
+            String reason = malformed instanceof MismatchedInputException
+                    ? "a manifest is one YAML document, and a line of --- begins a second"
+                    : malformed.getOriginalMessage().strip();
+            throw new SuretyException(ErrorCode.INVALID_MANIFEST, where + reason);
         }
     }
 
