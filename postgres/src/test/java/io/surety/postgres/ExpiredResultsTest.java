@@ -1,14 +1,12 @@
 package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredResultsTest extends Fixture {
     /** THEN is a time, and AGO how long before the newest result it is. */
@@ -93,9 +91,58 @@ class ExpiredResultsTest extends Fixture {
             from loads where window_end = (select (max(window_end) - AGO)::text from loads)::timestamptz | 10
             from loads a where window_end::text = (select (max(window_end) - AGO)::text from loads b where a.home = b.home) | 10
             from loads where window_end > (select window_end from loads where load = 9.099) - AGO | 50
+            from loads, (select window_end as t from loads where load = (select max(load) from loads)) n where window_end > t - AGO | 50
+            from loads, (select window_end as t from loads where load = 9.099) n where t - window_end < AGO | 50
+            from loads, (select window_end - AGO as t from loads where load = 9.099) n where window_end > t | 50
+            from loads, (select extract(epoch from window_end) as t from loads where load = 9.099) n where extract(epoch from window_end) > t - SECONDS | 50
+            from loads, (select window_end::timestamp as t from loads where load = 9.099) n where window_end::timestamp > t - AGO | 50
+            from loads a join loads b on a.home = b.home and b.window_end between a.window_end - AGO and a.window_end where a.load > 9.097 | 12
+            from loads a left join loads b on a.home = b.home and b.window_end = a.window_end - AGO where a.load > 9.097 | 2
+            from loads a join loads b on a.home = b.home and b.window_end = a.window_end - AGO | 850
+            from loads a where load > 9.097 and exists (select 1 from loads b where b.window_end = a.window_end - AGO) | 2
+            from loads a, lateral (select 1 from loads b where b.home = a.home and b.window_end = a.window_end - AGO) b where a.load > 9.097 | 2
+            from older o join loads using (window_end, home) where o.load > 9.099 - SECONDS * 0.001 | 5
+            from older o join loads l using (window_end, home) join kept using (window_end, home) where o.load > 9.099 - SECONDS * 0.001 | 5
+            from loads where window_end >= (select min(window_end) from older where load > 9.099 - SECONDS * 0.001) | 50
+            from older where load > 9.099 - SECONDS * 0.001 and window_end in (select window_end from loads) | 5
+            from loads group by window_end > (select max(window_end) - AGO from loads where load > share) order by window_end > (select max(window_end) - AGO from loads where load > share) desc limit 1 | 50
+            over (order by window_end rows 500 preceding) from loads where THEN + AGO - window_end < AGO order by 1 desc limit 1 | 50
+            from older o join loads using (window_end, home) where o.load > 9 and window_end > (select max(window_end) - AGO from older) | 5
+            from older o join loads l using (window_end, home) where o.load > 9 and l.window_end::timestamp > THEN::timestamp | 5
+            from loads where window_end = any(array(select max(window_end) - AGO from older where odd group by home)) | 10
+            from (with recursive r(t) as (select THEN + AGO union all select t - interval '1 s' from r where t > THEN) select 1 from r join loads on window_end = t) x | 60
+            from older o left join loads l on l.window_end = o.window_end where o.load > 9.099 - SECONDS * 0.001 | 50
+            from loads where window_end in (select window_end from older where load > 9.099 - SECONDS * 0.001) | 50
+            from loads where (home, window_end) in (select home, window_end from older where load > 9.099 - SECONDS * 0.001) | 5
+            from loads l where exists (select 1 from older o where o.window_end = l.window_end and o.load > 9.099 - SECONDS * 0.001) | 50
+            from older o where load > 9.099 - SECONDS * 0.001 and not exists (select 1 from loads l where o.window_end = l.window_end) | 0
+            * 0 + sum((select count(*) from loads l where o.window_end = l.window_end)) from older o where load > 9.099 - SECONDS * 0.001 | 50
+            from loads join (select window_end from older group by 1 having max(load) > 9.099 - SECONDS * 0.001) o using (window_end) | 50
+            from (with o as (select window_end from older where load > 9.099 - SECONDS * 0.001) select 1 from o join loads using (window_end)) x | 50
+            * 0 + max(s) from (select window_end, count(*) over (order by window_end rows SECONDS preceding) as s from loads where home = 1) a where window_end = (select max(window_end) from loads) | 6
+            * 0 + max(s) from (select window_end, count(*) over (order by window_end groups SECONDS preceding) as s from loads) a where window_end = (select max(window_end) from loads) | 60
+            * 0 + count(v) from (select window_end, lag(load, SECONDS) over (partition by home order by window_end) as v from loads) a where window_end = THEN + AGO | 10
+            * 0 + count(v) from (select window_end, lead(load, SECONDS) over w as v from loads window w as (partition by home order by window_end desc)) a where window_end = THEN + AGO | 10
+            * 0 + max(s) from (select distinct on (home) count(*) over (partition by home order by window_end range AGO preceding) as s from loads order by home, window_end desc) a | 6
+            over (partition by home order by window_end rows SECONDS preceding) from loads order by window_end desc limit 1 | 6
+            over (order by window_end desc rows between current row and SECONDS following) from loads group by window_end order by 1 desc limit 1 | 6
+            over (order by extract(epoch from window_end) range SECONDS preceding) from loads order by window_end desc limit 1 | 60
+            over (order by window_end::timestamp range AGO preceding) from loads order by window_end desc limit 1 | 60
+            over (partition by date_bin(AGO + interval '1 s', window_end, THEN)) from loads order by window_end desc limit 1 | 60
+            from loads group by date_bin(AGO + interval '1 s', window_end, THEN) order by date_bin(AGO + interval '1 s', window_end, THEN) desc limit 1 | 60
+            over (partition by window_end > THEN) from loads order by 1 limit 1 | 50
+            * 0 + sum((window_end > THEN)::int) from loads | 50
+            * 0 + count(nullif(window_end > THEN, false)) from loads | 50
+            * 0 + count(window_end > THEN or null) from loads | 50
+            * 0 + sum(v) from (select home, (window_end > THEN)::int as v from loads) a join (values (1), (2)) v(home) using (home) | 10
+            * 0 + sum(v) from (select (window_end > THEN)::int as v from loads union all select 1) a | 51
+            from loads a join loads b using (window_end, home) group by case when window_end > THEN then 1 end order by 1 limit 1 | 50
+            from loads a left join loads b using (window_end, home) group by window_end > THEN order by 1 limit 1 | 50
+            from loads join (select home, avg(load) from loads group by 1) b using (home) group by window_end > THEN order by 1 limit 1 | 50
+            from loads, (select max(window_end) as t from loads) n group by window_end > t - AGO order by 1 limit 1 | 50
             """)
     void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
-        results.tables.add(FakeResults.KEPT);
+        results.tables.addAll(List.of(FakeResults.KEPT, FakeResults.OLDER));
         assertThat(ask(reaching(5, query))).as(query).containsExactly(count);
         refused(reaching(95, query), "72000");
     }
@@ -103,42 +150,16 @@ class ExpiredResultsTest extends Fixture {
     private static String reaching(int seconds, String query) {
         return "select count(*) "
                 + query.replace("THEN", "to_timestamp(" + (FakeResults.NEWEST - seconds) + ")")
+                        .replace("SECONDS", String.valueOf(seconds))
                         .replace("AGO", "interval '" + seconds + " s'");
     }
 
     @Test
-    @ExpectedToFail(value = "the picked row is taken for any that is retained", withExceptions = AssertionError.class)
-    void goingBackFromAJoinedRowThatAValuePicksMustBeRetained() {
-        refused(reaching(95, """
-                from loads, (select window_end as t from loads where load = (select max(load) from loads)) n
-                where window_end > t - AGO"""), "72000");
-    }
-
-    @Test
-    @ExpectedToFail(value = "with no start, a join is of what both tasks retain", withExceptions = AssertionError.class)
     void anotherTasksTimesMustBeRetained() {
         results.tables.add(FakeResults.KEPT);
         refused(
                 "select count(*) from kept k join loads l on l.window_end = date_trunc('second', k.seen) where k.load = 0.010",
                 "72000");
-    }
-
-    @Test
-    @ExpectedToFail(value = "a number of rows does not tell a time", withExceptions = AssertionError.class)
-    void aFrameOfRowsMustBeRetained() {
-        refused("""
-                select s from (select window_end, sum(load) over (order by window_end rows 95 preceding) as s from loads where home = 1) a
-                where window_end = (select max(window_end) from loads)""", "72000");
-    }
-
-    @Test
-    @ExpectedToFail(value = "these are not known to ask for a range", withExceptions = AssertionError.class)
-    void aRangeInOtherWordsMustBeRetained() {
-        assertAll("""
-                * 0 + sum((window_end > THEN)::int) from loads
-                over (order by extract(epoch from window_end) range 95 preceding) from loads order by window_end desc limit 1
-                from loads a join loads b using (window_end, home) group by case when window_end > THEN then 1 end
-                """.lines().map(query -> () -> refused(reaching(95, query), "72000")));
     }
 
     @ParameterizedTest
@@ -151,6 +172,10 @@ class ExpiredResultsTest extends Fixture {
             loads a where window_end = (select max(window_end) from loads b where a.home = b.home)
             loads where window_end = (select max(window_end) from loads)
             loads join (select home, max(window_end) as window_end from loads group by 1) n using (home, window_end)
+            loads a where not exists (select 1 from loads b where b.home = a.home and b.window_end > a.window_end)
+            (select a.* from loads a left join loads b on b.home = a.home and b.window_end > a.window_end where b.home is null) n
+            (select distinct home from loads) h, lateral (select window_end from loads l where l.home = h.home order by 1 desc limit 1) n
+            loads join (select home, max(load) as load from loads group by 1) n using (home, load)
             (with n as materialized (select distinct on (home) * from loads order by home, window_end desc) select * from n) a
             """)
     void theNewestRowsCanBeGroupedByAnyTime(String rows) throws SQLException {
@@ -210,8 +235,43 @@ class ExpiredResultsTest extends Fixture {
             from loads l join (select *, rank() over (partition by window_end order by load) as r from loads) n on r = 1 and l.window_end = n.window_end - AGO | 850
             from loads l join (select *, rank() over (order by window_end desc) as r from loads) n on r > 1 and l.home = n.home and l.window_end = n.window_end - AGO | 840
             from loads where not ((window_end, home) in ((THEN, 1), (THEN, 2))) | 898
+            from older join loads using (window_end, home) | 900
+            from (select window_end, home from older) o natural join loads | 900
+            from older join loads using (window_end, home) where home = 1 | 90
+            from older join loads l using (window_end, home) where l.load > 9 | 90
+            from loads a join loads b using (window_end, home) where a.load > 9 | 90
+            from loads a join loads b on b.home = a.home and b.window_end = a.window_end - AGO where a.home = 1 and a.load > b.load | 85
+            from loads a join loads b on b.home = a.home and b.window_end = a.window_end + AGO where a.load > 9 | 85
+            from loads a where load > 9 and not exists (select 1 from loads b where b.home = a.home and b.window_end > a.window_end) | 1
+            from loads a where load > 9 and not exists (select 1 from loads b where b.home = a.home and b.window_end < a.window_end) | 1
+            from loads where (home, window_end) in (select home, max(window_end) from loads where load > 9 group by 1) | 1
+            from (select date_trunc('minute', window_end) as m, count(*) from loads where load > 5 group by 1) a join (select date_trunc('minute', window_end) as m, count(*) from loads group by 1) b using (m) | 2
+            from (select window_end::date as d, count(*) from loads where load > 5 group by 1) a full join (select window_end::date as d, count(*) from loads group by 1) b using (d) | 1
+            from loads join (select date_trunc('hour', window_end) as h, avg(load) as v from loads where odd group by 1) a on date_trunc('hour', window_end) = h and load < v + 9 | 900
+            from (select floor(extract(epoch from window_end) / 60) * 60 as t from loads where odd group by 1) a join (select floor(extract(epoch from window_end) / 60) * 60 as t from loads group by 1) b on a.t = b.t | 2
+            * 0 + count(v) from (select lag(load) over (partition by home order by window_end) as v from loads) a | 890
+            * 0 + count(v) from (select lead(load, 500) over (partition by home order by window_end) as v from loads) a | 0
+            * 0 + count(v) from (select lag(load, 500) over (partition by home order by window_end) as v from loads where window_end > THEN) a | 0
+            * 0 + min(s) from (select count(*) over (partition by home order by window_end rows 5 preceding) as s from loads) a | 1
+            over (order by window_end rows unbounded preceding) from loads where home = 1 order by window_end desc limit 1 | 90
+            from loads group by date_trunc('minute', window_end) order by date_trunc('minute', window_end) desc limit 1 | 400
+            from loads group by date_trunc('day', window_end) | 900
+            * 0 + sum((extract(hour from window_end) = 8)::int) from loads | 900
+            from older join (select home, avg(load) from loads group by 1) l using (home) group by window_end > '2020-01-01' | 1000
+            from older where home in (select home from loads) group by window_end > '2020-01-01' | 1000
+            from older join (select distinct home from loads) l using (home) group by window_end > '2020-01-01' | 1000
+            from loads where window_end >= all(select window_end from older where odd) | 10
+            from older o join loads using (window_end, home) where o.odd and (home, window_end) in (select home, max(window_end) from older group by 1) | 5
+            from (select 1 from loads a left join loads b on b.window_end = a.window_end - AGO where a.odd order by a.window_end desc limit 4) x | 4
+            from older o join (select distinct on (home) * from loads order by home, window_end desc) l using (home) group by o.window_end > '2020-01-01' | 1000
+            from loads, lateral generate_series(seen, window_end, interval '1 hour') s(g) where load > 1.01 | 809
+            from loads, unnest(array[seen, window_end]) s(g) where load > 1.01 | 1618
+            from (with m as (select date_trunc('day', window_end) as d from loads where odd group by 1) select 1 from m a full join m b using (d) full join m c using (d)) x | 1
+            from (with m as (select window_end - row_number() over (order by window_end) * interval '1 s' as g from loads where load > 9) select 1 from m join (select g from m group by 1) b using (g)) x | 90
+            from loads having bool_or(window_end > '2020-01-01') | 900
             """)
     void aQueryWithNoStartIsOfWhatIsRetained(String query, String count) throws SQLException {
+        results.tables.add(FakeResults.OLDER);
         assertThat(ask(reaching(5, query))).as(query).containsExactly(count);
     }
 

@@ -38,6 +38,9 @@ final class FakeResults implements ResultSource {
     /** The same rows, of a task that began with them. */
     static final TaskTable KEPT = new TaskTable("kept", LOADS.columns(), LOADS.key());
 
+    /** The same rows, and the ten results before them. */
+    static final TaskTable OLDER = new TaskTable("older", LOADS.columns(), LOADS.key());
+
     /** Its results never come. */
     static final TaskTable STUCK = new TaskTable("stuck", List.of(), List.of());
 
@@ -60,7 +63,7 @@ final class FakeResults implements ResultSource {
 
     @Override
     public void requireRetained(Task task, long from) {
-        if (from < OLDEST && !task.name().equals(KEPT.name())) {
+        if (from < OLDEST && !List.of(KEPT.name(), OLDER.name()).contains(task.name())) {
             throw SqlState.GONE.because("no longer retained");
         }
     }
@@ -71,7 +74,7 @@ final class FakeResults implements ResultSource {
         if (task.id() != taskId.get()) {
             throw SqlState.NO_TABLE.because("another task has its name");
         }
-        long from = Math.max(slice.from(), OLDEST);
+        long from = Math.max(slice.from(), task.name().equals(OLDER.name()) ? START : OLDEST);
         reads.add((from - START) + "-" + (slice.until() - START)
                 + slice.key().stream().map(part -> "/" + part).collect(Collectors.joining()));
         Iterator<Long> slides = LongStream.rangeClosed(from, Math.min(lastWithRows, slice.until()))

@@ -44,6 +44,8 @@ public final class Database implements AutoCloseable {
     private final Sandbox sandbox = new Sandbox();
     private final Catalog catalog = new Catalog(sandbox);
     private final Picks picks = new Picks();
+    private final Frames frames = new Frames();
+    private final Compared compared = new Compared();
     private Map<String, String> settings = Map.of();
     private @Nullable Reading reading;
 
@@ -57,6 +59,8 @@ public final class Database implements AutoCloseable {
     public Database() throws SQLException {
         new ResultsFunction(catalog, () -> Objects.requireNonNull(reading)).register(sandbox.connection());
         picks.register(sandbox.connection());
+        frames.register(sandbox.connection());
+        compared.register(sandbox.connection());
         Floats.register(sandbox.connection());
         catalog.create(settings);
     }
@@ -120,20 +124,23 @@ public final class Database implements AutoCloseable {
         String code = "from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1);
         String written = sandbox.checked(new SqlText(code, query.quoted()));
         String sql = Repairs.of(written, sandbox);
-        List<JsonNode> plans = new ArrayList<>();
+        List<JsonNode> plans;
         boolean inDoubt;
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(written, false));
-            plans.addAll(plansOf(SqlText.of(sql)));
+            plans = plansOf(SqlText.of(sql));
             Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
             wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
             inDoubt = doubt(wanted, reads).isPresent();
-            if (sandbox.prepared(
-                            inDoubt ? picks.notedIn(sql, Ranks.lastKeptIn(plans), sandbox) : sql,
-                            statement -> copy(statement, fields, answer))
-                    > MAX_ROWS) {
+            if (inDoubt) {
+                String marked = compared.markedIn(sql, sandbox);
+                plans = marked.equals(sql) ? plans : plansOf(SqlText.of(marked));
+                plans.forEach(Compared::unwrapIn);
+                sql = picks.notedIn(frames.notedIn(marked, sandbox), Ranks.lastKeptIn(plans), sandbox);
+            }
+            if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
                         "an answer may have " + MAX_ROWS + " rows: ask for fewer slides or keys");
             }
@@ -141,7 +148,7 @@ public final class Database implements AutoCloseable {
             sandbox.execute("ROLLBACK");
         }
         if (inDoubt) {
-            doubt(wanted(plans, reads, new Trials(sandbox, picks, reads)), reads)
+            doubt(wanted(plans, reads, new Trials(sandbox, picks, frames, compared, reads)), reads)
                     .ifPresent(refusal -> {
                         throw refusal;
                     });
@@ -167,7 +174,12 @@ public final class Database implements AutoCloseable {
     }
 
     private Map<String, List<Box>> wanted(List<JsonNode> plans, Reading reads, Evidence evidence) {
-        return PlanFilters.wanted(plans, task -> reads.newestWithRows(table(task)), evidence);
+        return PlanFilters.wanted(
+                plans,
+                new Operator.Tasks(
+                        task -> reads.newestWithRows(table(task)),
+                        task -> table(task).key()),
+                evidence);
     }
 
     private Optional<SqlFailure> doubt(Map<String, List<Box>> wanted, Reading reads) {

@@ -2,8 +2,10 @@ package io.surety.postgres.engine;
 
 import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -14,6 +16,20 @@ interface Evidence {
 
     default List<Box> picked(Picks.Kind kind, String type) {
         return UNCLEAR;
+    }
+
+    /** What frames that count rows in an order of this type ask for, if they are used from some time on. */
+    default List<Box> counted(String type, OptionalLong from) {
+        return UNCLEAR;
+    }
+
+    /** The times, in seconds, that a column with a mark of {@link Compared} had. */
+    default Optional<DoubleSummaryStatistics> compared(int mark) {
+        return Optional.empty();
+    }
+
+    default boolean hasRun() {
+        return false;
     }
 
     /** The least text that was picked. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,6 +34,12 @@ final class Formula {
 
     private final Set<JsonNode> variables = new HashSet<>();
     private boolean whole = true;
+
+    static Stream<JsonNode> partsOf(JsonNode term) {
+        return term.isArray()
+                ? term.valueStream()
+                : PARTS.stream().filter(term::has).map(term::path);
+    }
 
     /** How many columns the variable stands for. */
     int variables() {
@@ -109,10 +116,23 @@ final class Formula {
             variable.putArray("column_names").add(VARIABLE);
             return variable;
         }
-        JsonNode seconds = constant(earliest, "BIGINT");
+        return cast(
+                type.matches("DOUBLE|BIGINT") ? constant(earliest, "BIGINT") : time(earliest),
+                Plans.fullTypeOf(column));
+    }
+
+    /** Puts a time in the variable's place. */
+    static JsonNode at(long second, JsonNode formula) {
+        Plans.within(formula)
+                .filter(part -> part.has("column_names"))
+                .forEach(variable -> ((ObjectNode) variable).removeAll().setAll(time(second)));
+        return formula;
+    }
+
+    private static ObjectNode time(long second) {
         ObjectNode time = node("FUNCTION", "FUNCTION").put("function_name", "to_timestamp");
-        time.putArray("children").add(seconds);
-        return cast(type.matches("DOUBLE|BIGINT") ? seconds : time, Plans.fullTypeOf(column));
+        time.putArray("children").add(constant(second, "BIGINT"));
+        return time;
     }
 
     private static JsonNode constant(Object value, String type) {

@@ -1,26 +1,40 @@
 package io.surety.postgres.engine;
 
 import io.surety.query.Json;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/**
- * A step of a plan.
- *
- * @param newest by task, the window_end of its newest result that has rows
- */
-record Operator(JsonNode node, @Nullable Operator parent, Function<String, OptionalLong> newest, Evidence evidence) {
+/** A step of a plan. */
+record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence evidence) {
+    /**
+     * @param newest by task, the window_end of its newest result that has rows
+     * @param key by task, the cells of its key
+     */
+    record Tasks(Function<String, OptionalLong> newest, Function<String, List<Integer>> key) {}
+
+    /** For a look at a plan's shape and types alone. */
+    Operator(JsonNode plan) {
+        this(plan, null, new Tasks(_ -> OptionalLong.empty(), _ -> List.of()), Evidence.NONE);
+    }
+
     String type() {
         return Plans.text(node, "type").replace("LOGICAL_", "");
     }
 
     Operator child(int side) {
-        return new Operator(node.path("children").path(side), this, newest, evidence);
+        return new Operator(node.path("children").path(side), this, tasks, evidence);
     }
 
     static boolean isScan(JsonNode node) {
@@ -48,28 +62,18 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
         return Optional.of(Picks.Kind.RANK).filter(_ -> Ranks.arePickedBy(this));
     }
 
-    /** Whether it can keep rows or times by how they compare with other results. */
-    boolean mayChooseRows() {
-        if (isJoin()) {
-            return child(0).readsResults() && child(1).readsResults();
-        }
-        return picking().isPresent()
-                || (type().matches("AGGREGATE_AND_GROUP_BY|WINDOW")
-                        && node.path("expressions")
-                                .valueStream()
-                                .map(Plans::typeOf)
-                                .anyMatch(Plans.TIMESTAMPTZ::equals))
-                || (type().equals("FILTER")
-                        && steps().anyMatch(step -> step.type().equals("WINDOW")));
-    }
-
-    private boolean readsResults() {
-        return steps().anyMatch(step -> step.isScan() || step.type().equals("CTE_REF"));
-    }
-
     /** Whether a join gives that side's rows even if they match nothing. */
     boolean keepsUnmatched(int side) {
         return Plans.text(node, "join_type").matches(side == 0 ? "LEFT|ANTI|SINGLE" : "RIGHT|RIGHT_ANTI");
+    }
+
+    /** Whether a join's condition only gives each row back what a correlated subquery made for it. */
+    boolean onlyCorrelates(JsonNode condition) {
+        return Plans.is(condition, "comparison", "COMPARE_NOT_DISTINCT_FROM")
+                && (type().equals("DELIM_JOIN")
+                        || Stream.of(child(0), child(1))
+                                .allMatch(side -> side.steps()
+                                        .anyMatch(step -> step.type().equals("DELIM_GET"))));
     }
 
     /** Which of a side's columns a join gives. Empty for all. */
@@ -122,11 +126,82 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
         // Any other condition sees both sides, even where the join gives only one.
         JsonNode pairs =
                 Json.MAPPER.createObjectNode().put("type", "CROSS_PRODUCT").set("children", node.path("children"));
-        return new Operator(pairs, this, newest, evidence);
+        return new Operator(pairs, this, tasks, evidence);
     }
 
     /** A term, and the step whose columns it reads. */
-    record Read(JsonNode term, Operator input) {}
+    record Read(JsonNode term, Operator input) {
+        Stream<Read> columns() {
+            return Plans.columns(term).map(column -> new Read(column, input));
+        }
+
+        /** The columns that it is made of, at each step, as far down as they are followed. */
+        Stream<Read> lineage(Predicate<Read> followed) {
+            Set<JsonNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+            List<Read> columns = new ArrayList<>(columns().toList());
+            for (int at = 0; at < columns.size(); at++) {
+                if (followed.test(columns.get(at))) {
+                    columns.get(at)
+                            .sources()
+                            .filter(source -> seen.add(source.term()))
+                            .flatMap(Read::columns)
+                            .forEach(columns::add);
+                }
+            }
+            return columns.stream();
+        }
+
+        Stream<Read> lineage() {
+            return lineage(_ -> true);
+        }
+
+        /** The aggregate or window function that gives a column, if one does. */
+        Optional<JsonNode> call() {
+            return Optional.ofNullable(
+                    switch (input.type()) {
+                        case "AGGREGATE_AND_GROUP_BY" ->
+                            input.node.path("expressions").get(index() - input.count("groups"));
+                        case "WINDOW" ->
+                            input.node
+                                    .path("expressions")
+                                    .get(index() - input.child(0).width());
+                        default -> null;
+                    });
+        }
+
+        /** Of a column. */
+        int index() {
+            return term.path("index").asInt(0);
+        }
+
+        /** What a column is in the rows that its step reads. None for one that is made of many rows, or of none. */
+        Stream<Read> sources() {
+            int index = index();
+            Operator below = input.child(0);
+            if (input.isJoin()) {
+                return index < input.widthOf(0) + input.widthOf(1)
+                        ? Stream.of(at(input.child(input.sideOf(index)), input.columnAtItsSide(index)))
+                        : Stream.empty();
+            }
+            return switch (input.type()) {
+                case "PROJECTION" ->
+                    Stream.of(new Read(input.node.path("expressions").path(index), below));
+                case "AGGREGATE_AND_GROUP_BY" ->
+                    Stream.ofNullable(input.node.path("groups").get(index)).map(key -> new Read(key, below));
+                case "WINDOW", "UNNEST" -> index < below.width() ? Stream.of(at(below, index)) : Stream.empty();
+                case "FILTER", "ORDER_BY", "TOP_N", "LIMIT", "DISTINCT" ->
+                    Stream.of(at(below, input.map().path(index).asInt(index)));
+                case "UNION", "EXCEPT", "INTERSECT" ->
+                    IntStream.range(0, input.count("children")).mapToObj(side -> at(input.child(side), index));
+                case "MATERIALIZED_CTE" -> Stream.of(at(input.child(1), index));
+                default -> Stream.empty();
+            };
+        }
+
+        private Read at(Operator step, int column) {
+            return new Read(((ObjectNode) term.deepCopy()).put("index", column), step);
+        }
+    }
 
     /** One of the columns that it takes, as part of a subquery, from the query around that. */
     Optional<Read> outerColumn(int index) {
@@ -147,6 +222,22 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
                 IntStream.range(0, count("children")).mapToObj(this::child).flatMap(Operator::steps));
     }
 
+    /** The steps that read it, in turn. */
+    Stream<Operator> above() {
+        return parent == null ? Stream.empty() : Stream.concat(Stream.of(parent), parent.above());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSame(Operator other) {
+        return node == other.node;
+    }
+
+    /** The columns in its own terms. */
+    Stream<Read> reads() {
+        return terms().filter(term -> Plans.is(term, "type", "BOUND_REF"))
+                .map(column -> new Read(column, inputOf(column)));
+    }
+
     /** Its own terms, and all their parts. */
     Stream<JsonNode> terms() {
         return node.propertyStream()
@@ -160,7 +251,8 @@ record Operator(JsonNode node, @Nullable Operator parent, Function<String, Optio
             return widthOf(0) + (Plans.is(node, "join_type", "MARK") ? 1 : widthOf(1));
         }
         return switch (type()) {
-            case "GET" -> count(count("projection_ids") > 0 ? "projection_ids" : "column_indexes");
+            case "GET" ->
+                count(count("projection_ids") > 0 ? "projection_ids" : "column_indexes") + count("projected_input");
             case "PROJECTION" -> count("expressions");
             case "AGGREGATE_AND_GROUP_BY" -> count("groups") + count("expressions") + count("grouping_functions");
             case "WINDOW", "UNNEST" -> child(0).width() + count("expressions");

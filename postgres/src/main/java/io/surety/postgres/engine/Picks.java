@@ -92,7 +92,7 @@ final class Picks {
         return Syntax.ownParts(query)
                 .filter(term -> Plans.text(term, "type").matches(Ranks.TYPES))
                 .map(rank -> Plans.text(rank, "alias"))
-                .map(name -> name.isEmpty() ? "1" : '"' + name.replace("\"", "\"\"") + '"')
+                .map(name -> name.isEmpty() ? "1" : Syntax.quoted(name))
                 .collect(Collectors.joining(", "));
     }
 

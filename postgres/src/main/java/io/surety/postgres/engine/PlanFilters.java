@@ -12,9 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -22,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -45,37 +42,98 @@ record PlanFilters(Operator input) {
     private static final Pattern RECURRING_FORMAT = Pattern.compile("(?:[^%]|%-?[aAbBdfgHIjmMpSuwzZ])*+");
 
     /** By task. */
-    static Map<String, List<Box>> wanted(
-            List<JsonNode> plans, Function<String, OptionalLong> newest, Evidence evidence) {
+    static Map<String, List<Box>> wanted(List<JsonNode> plans, Operator.Tasks tasks, Evidence evidence) {
         Map<String, List<Box>> wanted = new HashMap<>();
-        plans.forEach(plan -> visit(new Operator(plan, null, newest, evidence), ALL, wanted));
+        plans.forEach(plan -> visit(new Operator(plan, null, tasks, evidence), ALL, true, wanted));
         return wanted;
     }
 
-    private static void visit(Operator step, List<Box> used, Map<String, List<Box>> wanted) {
+    /** The ranges that are asked of a step's scans, without those of {@link Matches}. */
+    static List<Box> stated(Operator step, List<Box> used) {
+        Map<String, List<Box>> wanted = new HashMap<>();
+        visit(step, used, false, wanted);
+        return wanted.values().stream().flatMap(List::stream).toList();
+    }
+
+    private static void visit(Operator step, List<Box> used, boolean matches, Map<String, List<Box>> wanted) {
         if (step.isScan()) {
             wanted.computeIfAbsent(step.task(), _ -> new ArrayList<>()).addAll(used);
+        } else if (step.type().equals("DELIM_GET") && !ALL.containsAll(used)) {
+            // What a subquery asks of a time of the query around it, it asks of that one's rows.
+            IntStream.range(0, step.width())
+                    .mapToObj(step::outerColumn)
+                    .flatMap(Optional::stream)
+                    .filter(outer -> new PlanFilters(outer.input()).followsTime(outer.term()))
+                    .findFirst()
+                    .ifPresent(outer -> visit(outer.input(), asking(used), matches, wanted));
         }
         JsonNode terms = step.node().path("expressions");
         for (int side = 0; side < step.count("children"); side++) {
             PlanFilters filters = new PlanFilters(step.child(side));
             List<Box> passing = switch (step.type()) {
-                case "FILTER" -> Box.both(used, filters.all(terms));
+                case "FILTER" -> filters.filtered(terms, used);
                 case "PROJECTION" -> used;
                 // Others need all rows, and yet the range that is asked of them must be retained.
-                case "WINDOW" -> asking(Box.either(filters.framing(terms, used), filters.aggregating(step)));
-                case "TOP_N" ->
-                    asking(Box.either(used, filters.leading(step.node().at("/orders/0"))));
-                default ->
-                    asking(Box.either(used, step.isJoin() ? filters.joining(step, side) : filters.aggregating(step)));
+                case "WINDOW" -> asking(used, Reaches.ofFrames(step, used), Groups.askedBy(step));
+                case "AGGREGATE_AND_GROUP_BY" -> filters.grouped(step, used);
+                case "TOP_N" -> asking(Box.either(used, Reaches.ofFirst(step)));
+                default -> step.isJoin() ? filters.joined(step, side, used, matches) : asking(used);
             };
-            visit(step.child(side), passing, wanted);
+            visit(step.child(side), passing, matches, wanted);
         }
     }
 
     /** All rows are read, and these must be retained. */
     private static List<Box> asking(List<Box> ranges) {
         return Box.either(ALL, ranges);
+    }
+
+    private static List<Box> asking(List<Box> some, List<Box> more, List<Box> others) {
+        return asking(Box.either(some, Box.either(more, others)));
+    }
+
+    private List<Box> grouped(Operator step, List<Box> used) {
+        JsonNode keys = step.node().path("groups");
+        // A range that is asked of a join is of no time that this side has dropped.
+        return asking(followsTime(keys) ? used : ALL, Reaches.ofGroups(keys, input, used), Groups.askedBy(step));
+    }
+
+    private List<Box> filtered(JsonNode conditions, List<Box> used) {
+        List<Box> passing = all(conditions);
+        if (!used.contains(Box.ALL)) {
+            return Box.both(used, passing);
+        }
+        // A comparison's start cuts what is asked further up, even where it is too unsure to cut what is read.
+        List<Box> asked = Box.both(used, passing);
+        for (JsonNode condition : conditions) {
+            if (used.size() > 1 && text(condition, "type").matches("COMPARE_(.*THAN.*|BETWEEN)")) {
+                long start = Reaches.starts(passing(condition)).min().orElse(Box.ALL.from());
+                asked = Box.both(asked, List.of(Box.between(start, Box.ALL.until())));
+            }
+        }
+        return Box.either(passing, asked);
+    }
+
+    private List<Box> joined(Operator join, int side, List<Box> ofJoin, boolean matches) {
+        List<Box> used = showsTime(join, side) ? ofJoin : ALL;
+        List<Box> matched = joining(join, side);
+        if (Times.haveNoStart(matched)) {
+            return asking(used, matched, matches ? Matches.askedOf(join, side, ofJoin) : ALL);
+        }
+        // Whatever is asked of the join, only the rows that can match get into it.
+        boolean bounded = matched.stream().allMatch(box -> box.from() > Box.UNCLEAR.from())
+                && !text(join.node(), "join_type").matches("FULL|OUTER");
+        return asking(bounded ? matched : Box.either(used, matched));
+    }
+
+    /** Whether a join or a later step reads this side's time. If not, a range that is asked of it is the other side's. */
+    private boolean showsTime(Operator join, int side) {
+        return join.node().has("condition")
+                || join.node().path("conditions").valueStream().anyMatch(pair -> followsTime(Plans.side(pair, side)))
+                || join.above()
+                        .flatMap(Operator::reads)
+                        .flatMap(Operator.Read::lineage)
+                        .anyMatch(column -> column.input().isSame(input) && followsTime(column.term()));
     }
 
     /** The ranges that a join's other side asks of this one. */
@@ -87,88 +145,15 @@ record PlanFilters(Operator input) {
                 ? new PlanFilters(join).passing(join.node().path("condition"))
                 : ALL;
         for (JsonNode condition : join.node().path("conditions")) {
-            boxes = Box.both(boxes, compared(condition, text(condition, "comparison"), side, join.child(1 - side)));
+            if (!join.onlyCorrelates(condition)) {
+                boxes = Box.both(boxes, compared(condition, text(condition, "comparison"), side, join.child(1 - side)));
+            }
         }
         return boxes;
     }
 
-    /**
-     * An aggregate's FILTER, or a CASE in it, picks rows as a WHERE does. So does a condition that it groups by or reads as
-     * a column, but not among rows that are chosen already, such as each key's newest.
-     */
-    private List<Box> aggregating(Operator step) {
-        JsonNode calls = step.node().path("expressions");
-        JsonNode groups = step.node().path("groups");
-        if (input.steps().anyMatch(Operator::mayChooseRows)) {
-            return choosing(calls);
-        } else if (groups.valueStream().anyMatch(this::isTime)) {
-            // A group of one time is whole, whatever else it is grouped by.
-            return reading(calls);
-        }
-        return Stream.concat(
-                        Stream.of(calls, groups).map(this::reading),
-                        groups.valueStream()
-                                .filter(group -> Plans.typeOf(group).equals("BOOLEAN")
-                                        || text(group, "type").matches("(COMPARE|CONJUNCTION)_.*"))
-                                .map(this::passing))
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    /** The ranges that the FILTERs and CASEs in some terms ask for. */
-    private List<Box> choosing(JsonNode terms) {
-        return Plans.within(terms)
-                .filter(term -> !Plans.onlyFails(term))
-                .flatMap(term -> Stream.concat(
-                        Stream.of("filter", "filter_expr").map(term::path),
-                        term.path("case_checks").valueStream().map(check -> check.path("when_expr"))))
-                .filter(JsonNode::isObject)
-                .flatMap(condition -> passing(condition).stream())
-                .toList();
-    }
-
-    /** Like {@link #choosing}, with those in the columns that the terms read. */
-    private List<Box> reading(JsonNode terms) {
-        ArrayNode read = Json.MAPPER.createArrayNode();
-        Plans.within(terms)
-                .map(this::originOf)
-                .filter(Objects::nonNull)
-                .distinct()
-                .forEach(read::add);
-        return Box.either(choosing(terms), read.isEmpty() ? List.of() : below().reading(read));
-    }
-
-    /** The time that comes first in an order, where a frame may go back from it. */
-    private List<Box> leading(JsonNode order) {
-        if (!is(order, "type", "DESCENDING")
-                || !isTime(order.path("expression"))
-                || input.steps().noneMatch(step -> step.type().equals("WINDOW"))
-                || input.steps().anyMatch(step -> step.count("children") > 1)) {
-            return List.of();
-        }
-        return input.steps()
-                .filter(Operator::isScan)
-                .flatMapToLong(scan -> input.newest().apply(scan.task()).stream())
-                .mapToObj(newest -> Box.between(newest, newest))
-                .toList();
-    }
-
-    /** The rows that are used, and those that their frames of time go back to. */
-    private List<Box> framing(JsonNode calls, List<Box> used) {
-        return Box.either(
-                used,
-                calls.valueStream()
-                        .flatMap(call -> Stream.of("start_expr", "end_expr").map(call::path))
-                        .map(Times.Shifted::of)
-                        .filter(edge -> isTime(edge.term()))
-                        .flatMap(edge -> used.stream()
-                                .filter(box -> box.from() != Box.ALL.from())
-                                .map(box -> box.later(edge.seconds())))
-                        .toList());
-    }
-
     /** The ranges that a comparison asks of one side's time, where the other side is no constant. */
-    private List<Box> compared(JsonNode condition, String comparison, int side, Operator otherInput) {
+    List<Box> compared(JsonNode condition, String comparison, int side, Operator otherInput) {
         Times.Shifted own = Times.Shifted.of(Plans.side(condition, side));
         if (!followsTime(own.term()) || comparison.matches("COMPARE_(NOTEQUAL|DISTINCT_FROM)")) {
             return ALL;
@@ -244,7 +229,7 @@ record PlanFilters(Operator input) {
         return boxes;
     }
 
-    private List<Box> passing(JsonNode condition) {
+    List<Box> passing(JsonNode condition) {
         JsonNode left = condition.path("left");
         JsonNode right = condition.path("right");
         JsonNode children = condition.path("children");
@@ -379,7 +364,7 @@ record PlanFilters(Operator input) {
     }
 
     /** Whether it is window_end, as a time or in epoch seconds. */
-    private boolean isTime(JsonNode term) {
+    boolean isTime(JsonNode term) {
         return columnOf(is(term, "name", "epoch") ? term.at("/children/0") : term) == TableColumn.TIME;
     }
 
@@ -421,7 +406,7 @@ record PlanFilters(Operator input) {
     }
 
     /** The table's column that a term is, or -1. */
-    private int columnOf(JsonNode term) {
+    int columnOf(JsonNode term) {
         JsonNode origin = originOf(term);
         if (origin != null) {
             return below().columnOf(origin);

@@ -2,8 +2,10 @@ package io.surety.postgres.engine;
 
 import io.surety.postgres.wire.PgType;
 import io.surety.query.Json;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the JSON in which DuckDB shows a statement or its plan. */
 final class Plans {
@@ -44,6 +46,35 @@ final class Plans {
 
     static JsonNode constant(JsonNode value) {
         return Json.MAPPER.createObjectNode().put("type", "VALUE_CONSTANT").set("value", value);
+    }
+
+    /** A term for a time, of one of {@link Picks#TYPES}. */
+    static ObjectNode time(long second, JsonNode type) {
+        boolean isNumber = text(type, "id").matches("DOUBLE|BIGINT");
+        ObjectNode value = Json.MAPPER.createObjectNode().put("is_null", false);
+        value.putObject("type").put("id", isNumber ? "DOUBLE" : TIMESTAMPTZ);
+        ObjectNode constant = ((ObjectNode) constant(
+                        isNumber
+                                ? value.put("value", (double) second)
+                                : value.put("value", TimeUnit.SECONDS.toMicros(second))))
+                .put("expression_class", "BOUND_CONSTANT");
+        return is(type, "id", typeOf(constant))
+                ? constant
+                : Json.MAPPER
+                        .createObjectNode()
+                        .put("expression_class", "BOUND_CAST")
+                        .set("child", constant)
+                        .set("return_type", type);
+    }
+
+    /** Those that a term reads. */
+    static Stream<JsonNode> columns(JsonNode term) {
+        return within(term).filter(part -> is(part, "type", "BOUND_REF"));
+    }
+
+    /** A plan's comparisons have no type. */
+    static boolean isCondition(JsonNode term) {
+        return typeOf(term).equals("BOOLEAN") || text(term, "type").matches("(COMPARE|CONJUNCTION)_.*");
     }
 
     static JsonNode uncast(JsonNode term) {

@@ -4,7 +4,6 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
@@ -25,7 +24,7 @@ record Ranks(Operator input) {
     /** The last rank that any such filter keeps, or 0. */
     static long lastKeptIn(List<JsonNode> plans) {
         return plans.stream()
-                .flatMap(plan -> new Operator(plan, null, _ -> OptionalLong.empty(), Evidence.NONE).steps())
+                .flatMap(plan -> new Operator(plan).steps())
                 .filter(Ranks::arePickedBy)
                 .mapToLong(Ranks::lastKeptBy)
                 .max()

@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -59,9 +58,7 @@ final class Repairs {
     }
 
     private void apply(BiFunction<JsonNode, Operator, @Nullable String> choice) throws SQLException {
-        List<Operator> steps = new Operator(plan.path(0), null, _ -> OptionalLong.empty(), Evidence.NONE)
-                .steps()
-                .toList();
+        List<Operator> steps = new Operator(plan.path(0)).steps().toList();
         Set<String> planned = steps.stream()
                 .flatMap(Operator::terms)
                 .filter(term -> is(term, "expression_class", "BOUND_FUNCTION"))

@@ -126,7 +126,7 @@ final class Syntax {
                 : operand.path(PLACE).toString();
     }
 
-    private static boolean isQuery(JsonNode node) {
+    static boolean isQuery(JsonNode node) {
         return node.has("modifiers");
     }
 
@@ -215,6 +215,10 @@ final class Syntax {
         node.removeAll().setAll(made).put("alias", alias);
     }
 
+    static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
     /** How a template names an argument where letters might run out. */
     static String argument(int index) {
         return ARGUMENT + index;
@@ -236,6 +240,15 @@ final class Syntax {
         JsonNode made = sandbox.syntax("select " + columns + " from (select 0)").at("/statements/0/node");
         made.withObject("/from_table/subquery/node").removeAll().setAll((ObjectNode) query);
         ((ObjectNode) query).removeAll().setAll((ObjectNode) made);
+    }
+
+    /** Puts a query that selects from a table in that one's place, under its name. */
+    void selectFromTable(JsonNode table, String columns) throws SQLException {
+        ObjectNode made =
+                sandbox.syntax("from (select " + columns + " from t)").withObject("/statements/0/node/from_table");
+        made.put("alias", Plans.text(table, is(table, "alias", "") ? "table_name" : "alias"));
+        made.withObject("/subquery/node/from_table").removeAll().setAll((ObjectNode) table);
+        ((ObjectNode) table).removeAll().setAll(made);
     }
 
     List<JsonNode> tableFunctions() {

@@ -59,7 +59,12 @@ record Times(long offset, boolean computed) {
         } else if (constant != null) {
             return at(constant.longValue());
         } else if (is(term, "type", "BOUND_REF")) {
-            return ofColumn(input, term.path("index").asInt(0));
+            List<Box> planned = ofColumn(input, term.path("index").asInt(0));
+            return !planned.contains(Box.UNCLEAR) || !isInstant(term)
+                    ? planned
+                    : Matches.secondsOf(new Operator.Read(term, input))
+                            .map(seconds -> seconds.getCount() == 0 ? ALL : moved(Trials.from(seconds.getMin())))
+                            .orElse(planned);
         } else if (Plans.checksOneRow(term)) {
             return of(term.path("else_expr"), input);
         }
@@ -250,7 +255,7 @@ record Times(long offset, boolean computed) {
     }
 
     private List<Box> newest(Operator input) {
-        OptionalLong newest = input.newest().apply(sourceOf(input).task());
+        OptionalLong newest = input.tasks().newest().apply(sourceOf(input).task());
         return newest.isPresent() ? at(newest.getAsLong()) : ALL;
     }
 }

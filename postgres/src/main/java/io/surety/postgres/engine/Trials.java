@@ -5,10 +5,12 @@ import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +29,8 @@ final class Trials implements Evidence {
 
     private final Sandbox sandbox;
     private final Picks picks;
+    private final Frames frames;
+    private final Compared compared;
     private final Reading reading;
     private final Map<JsonNode, List<Box>> known = new HashMap<>();
 
@@ -34,15 +38,32 @@ final class Trials implements Evidence {
         List<Box> of(String sql, Formula formula) throws SQLException;
     }
 
-    Trials(Sandbox sandbox, Picks picks, Reading reading) {
+    Trials(Sandbox sandbox, Picks picks, Frames frames, Compared compared, Reading reading) {
         this.sandbox = sandbox;
         this.picks = picks;
+        this.frames = frames;
+        this.compared = compared;
         this.reading = reading;
     }
 
     @Override
     public List<Box> picked(Picks.Kind kind, String type) {
         return picks.earliest(kind, type).map(Trials::from).orElse(ALL);
+    }
+
+    @Override
+    public List<Box> counted(String type, OptionalLong from) {
+        return frames.wasCut(type, from) ? UNCLEAR : ALL;
+    }
+
+    @Override
+    public Optional<DoubleSummaryStatistics> compared(int mark) {
+        return Optional.of(compared.secondsOf(mark));
+    }
+
+    @Override
+    public boolean hasRun() {
+        return true;
     }
 
     @Override
@@ -72,7 +93,7 @@ final class Trials implements Evidence {
         });
     }
 
-    private static List<Box> from(double second) {
+    static List<Box> from(double second) {
         return List.of(Box.between(Math.max(Box.UNCLEAR.from(), (long) second), Box.ALL.until()));
     }
 

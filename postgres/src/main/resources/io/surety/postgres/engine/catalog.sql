@@ -171,3 +171,8 @@ CREATE MACRO pg_seconds(given) AS CASE
 CREATE MACRO pg_noted(kind, given) AS
   list_filter([given], lambda pg_value: if(typeof(pg_value) = 'VARCHAR',
     pg_note_text(kind || 'VARCHAR', pg_value::text), pg_note(kind || typeof(pg_value), pg_seconds(pg_value))) IS NOT false)[1];
+
+-- For Compared.java and Frames.java.
+CREATE MACRO pg_compared(mark, given) AS CASE WHEN pg_note_compared(mark, pg_seconds(given)) THEN given ELSE given END;
+CREATE MACRO pg_framed(at_edge, site, given) AS
+  pg_note_frame(concat_ws(',', site, at_edge > 0, typeof(given)), coalesce(pg_seconds(given), 'infinity'));

@@ -1,0 +1,28 @@
+# Frames, joins and groups reached expired results with no error
+
+**Found by** independent tests of the clients, and left open by [two](sql-ranked-rows.md) [attempts](sql-repairs-that-broke-queries.md).
+
+**How it showed.** A minute's alarms, joined to a task that keeps ten seconds, summed to 11 for 60. A frame of `ROWS` or of epoch seconds, `sum((window_end > t)::int)` and a join grouped by a condition were short too. The search added `lag`, `PARTITION BY` a day, and the latest day of a `GROUP BY`.
+
+**Cause.** Only conditions defaulted to doubt. Frames, joins and aggregates each had a list of shapes that ask for a range, and the rest passed for "all that is retained".
+
+**Fix.** One rule for each, in place of those lists.
+- `Groups`: every condition on the time that gets into an aggregate asks for its range, by whatever way. Whether rows are "chosen already" is told for the column, and no longer for the whole plan.
+- `Reaches`: a frame with an earlier edge is in doubt. `Trials` solves one of values. For one of rows, `Frames` has the run note where there was no row at the edge.
+- `Matches`: a join is in doubt unless a task's `window_end` meets only its own. `Compared` has the run note the times of each compared column. The marks show in a plan, so this evidence goes by column and not by type. It also lets `ANY(array(...))` and a recursive series be answered again, as in 0.3.0.
+
+**Where a start comes from.** With none, the oldest rows have nothing before them whatever is retained, so only the latest must. Rows that a value picks have a start: the first of them. Rows that a key picks have none.
+
+**Two histories that look alike.** A key's `lag`, used from some time on, finds no row. The key may be new, or its last row may have expired. The port refuses, and the error asks for a start, which goes inside the subquery.
+
+**Not taken.** Running the query again over made-up older rows needs no knowledge of shapes. But it takes three runs, and cannot tell `ROWS 95 PRECEDING` from `count(*)`, since both change.
+
+**What failed.** Of 73 queries put to this code, to 0.3.0 and to PostgreSQL, the first version refused over a dozen that it should have answered.
+- Asking only for a join's latest row passed the marked tests, and would have missed the tester's alarms.
+- A range asked of a join went to both sides, so `WHERE home IN (SELECT home FROM brief)` refused a query of another task.
+- A time is noted where DuckDB compares it, which may be before a filter or another join. So a stated start overrides it, and so does a step that keeps the latest rows.
+- A start like `window_end::timestamp > t` did not cut a frame above it.
+
+**Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
+
+**Test.** `ExpiredResultsTest`: its four marked tests pass, among about 90 new cases.

@@ -1,0 +1,220 @@
+package io.surety.postgres.engine;
+
+import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
+import static io.surety.postgres.engine.Plans.is;
+import static io.surety.postgres.engine.Plans.text;
+
+import io.surety.postgres.engine.Operator.Read;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Finds what one side of a join must retain for the rows of the other, where only the run tells their times. The latest
+ * row must find its matches retained. So must every row, if their values picked them and nothing else gives a start.
+ */
+final class Matches {
+    private Matches() {}
+
+    static List<Box> askedOf(Operator join, int side, List<Box> used) {
+        if (join.keepsUnmatched(side)
+                || staysAtItsTimes(join, side)
+                || comparedTimes(join, 1 - side).isEmpty()) {
+            return List.of();
+        } else if (!join.evidence().hasRun()) {
+            return UNCLEAR;
+        }
+        Operator other = join.child(1 - side);
+        List<Box> latest = at(DoubleSummaryStatistics::getMax, join, side).orElse(List.of());
+        if (!isPickedByValue(other) || keepsLatest(join, other)) {
+            return latest;
+        }
+        // The run may have noted times before a range of them was applied.
+        double start = Reaches.starts(PlanFilters.stated(other, used)).min().orElse(Long.MIN_VALUE);
+        boolean onlyEnds = !join.node().has("condition")
+                && timeConditions(join, side)
+                        .allMatch(pair -> text(pair, "comparison").contains(side == 0 ? "LESS" : "GREATER"));
+        return onlyEnds
+                ? latest
+                : Box.either(
+                        latest,
+                        at(seconds -> Math.max(start, seconds.getMin()), join, side)
+                                .orElse(UNCLEAR));
+    }
+
+    /** What a side is asked for by one row of the other. Empty if its time was not noted. */
+    private static Optional<List<Box>> at(ToDoubleFunction<DoubleSummaryStatistics> row, Operator join, int side) {
+        Operator fixed = new Operator(join.node().deepCopy(), join.parent(), join.tasks(), join.evidence());
+        for (Read time : comparedTimes(fixed, 1 - side)) {
+            Optional<DoubleSummaryStatistics> seconds = secondsOf(time);
+            if (seconds.isEmpty() || seconds.get().getCount() == 0) {
+                return seconds.map(_ -> List.of());
+            }
+            ObjectNode constant = Plans.time((long) row.applyAsDouble(seconds.get()), Plans.fullTypeOf(time.term()));
+            ((ObjectNode) time.term()).removeAll().setAll(constant);
+        }
+        JsonNode condition = fixed.node().path("condition");
+        return Optional.of(timeConditions(fixed, side)
+                .map(pair -> matching(pair, fixed, side))
+                .reduce(new PlanFilters(fixed.inputOf(condition)).passing(condition), Box::both));
+    }
+
+    private static List<Box> matching(JsonNode pair, Operator join, int side) {
+        Read own = definitionOf(new Read(Plans.side(pair, side), join.child(side)), "first");
+        JsonNode defined = ((ObjectNode) pair.deepCopy()).set(side == 0 ? "left" : "right", own.term());
+        // Where hours are matched with hours, the oldest is of what is retained, as in a GROUP BY.
+        return new PlanFilters(own.input())
+                .compared(defined, text(pair, "comparison"), side, join.child(1 - side)).stream()
+                        .map(box -> box.from() < box.until() && box.until() != Box.ALL.until()
+                                ? Box.between(Box.ALL.from(), box.until())
+                                : box)
+                        .toList();
+    }
+
+    private static Read definitionOf(Read value, String calls) {
+        return sameValue(value, calls)
+                .map(source -> definitionOf(source, calls))
+                .orElse(value);
+    }
+
+    /** Whether some other step may leave only the latest of the rows. */
+    private static boolean keepsLatest(Operator join, Operator rows) {
+        List<Operator> above = join.above().toList();
+        return above.stream()
+                        .anyMatch(step ->
+                                Ranks.arePickedBy(step) || (step.picking().isPresent() && putsLatestFirst(step)))
+                || Stream.concat(above.stream(), rows.steps())
+                        .anyMatch(step ->
+                                step.isJoin() && (Groups.choosesTimes(step, 0) || Groups.choosesTimes(step, 1)));
+    }
+
+    private static boolean putsLatestFirst(Operator step) {
+        return step.terms()
+                .anyMatch(
+                        order -> is(order, "type", "DESCENDING") && new PlanFilters(step.child(0)).followsTime(order));
+    }
+
+    /** The times that the run noted in a column. */
+    static Optional<DoubleSummaryStatistics> secondsOf(Read time) {
+        return markOf(time).flatMap(time.input().evidence()::compared);
+    }
+
+    private static Optional<Integer> markOf(Read time) {
+        if (time.term().has(Compared.MARK)) {
+            return Optional.of(time.term().path(Compared.MARK).asInt());
+        }
+        return sameValue(time, "first").flatMap(Matches::markOf);
+    }
+
+    /** The term that a column, or a subquery's one value, is taken from as it is, or by one of these calls. */
+    private static Optional<Read> sameValue(Read value, String calls) {
+        if (Plans.checksOneRow(value.term())) {
+            return Optional.of(new Read(value.term().path("else_expr"), value.input()));
+        } else if (!is(value.term(), "type", "BOUND_REF")) {
+            return Optional.empty();
+        } else if (value.input().type().equals("DELIM_GET")) {
+            return value.input().outerColumn(value.index());
+        }
+        List<Read> sources = value.sources().toList();
+        return sources.size() == 1
+                ? Optional.of(sources.getFirst())
+                : value.call()
+                        .filter(call -> text(call, "name").matches(calls))
+                        .map(call ->
+                                new Read(call.at("/children/0"), value.input().child(0)));
+    }
+
+    /** Rows that their values pick, such as alarms, have times of their own. Those of some keys have all that are retained. */
+    private static boolean isPickedByValue(Operator rows) {
+        return rows.steps().anyMatch(step -> {
+            if (step.type().equals("DELIM_GET")) {
+                return step.outerColumn(0)
+                        .filter(outer -> isPickedByValue(outer.input()))
+                        .isPresent();
+            }
+            return (step.isJoin() || step.type().matches("FILTER|TOP_N"))
+                    && step.reads().flatMap(Read::lineage).anyMatch(Matches::isValue);
+        });
+    }
+
+    private static boolean isValue(Read column) {
+        Operator step = column.input();
+        if (!step.isScan()) {
+            return column.call()
+                    .filter(call -> !text(call, "type").matches(Ranks.TYPES)
+                            && !Plans.typeOf(call).equals(Plans.TIMESTAMPTZ))
+                    .isPresent();
+        }
+        int place = new PlanFilters(step).columnOf(column.term());
+        return place != TableColumn.TIME
+                && !step.tasks().key().apply(step.task()).contains(place - 1);
+    }
+
+    /** Whether both sides make the same of one task's times, so that each row is matched from its own time, or hour. */
+    private static boolean staysAtItsTimes(Operator join, int side) {
+        return !join.node().has("condition")
+                && timeConditions(join, side)
+                        .allMatch(pair -> makingsOf(new Read(Plans.side(pair, 0), join.child(0)))
+                                .equals(makingsOf(new Read(Plans.side(pair, 1), join.child(1)))));
+    }
+
+    /** The functions, constants and tasks' columns that a term is made of. */
+    private static Set<Object> makingsOf(Read term) {
+        Set<Object> makings = new HashSet<>();
+        Set<JsonNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Read> parts = new ArrayDeque<>(List.of(term));
+        while (!parts.isEmpty()) {
+            Read part = definitionOf(parts.pop(), "first|min|max");
+            Operator step = part.input();
+            if (!seen.add(part.term())) {
+                continue;
+            }
+            if (!is(part.term(), "type", "BOUND_REF")) {
+                Stream.of("name", "value")
+                        .filter(part.term()::has)
+                        .map(part.term()::path)
+                        .forEach(makings::add);
+                Formula.partsOf(part.term()).forEach(inner -> parts.add(new Read(inner, step)));
+            } else if (step.isScan()) {
+                makings.add(List.of(step.task(), new PlanFilters(step).columnOf(part.term())));
+            } else {
+                part.sources().forEach(parts::add);
+                part.call().ifPresent(call -> parts.add(new Read(call, step.child(0))));
+            }
+        }
+        return makings;
+    }
+
+    private static Stream<JsonNode> timeConditions(Operator join, int side) {
+        PlanFilters own = new PlanFilters(join.child(side));
+        return join.node()
+                .path("conditions")
+                .valueStream()
+                .filter(pair -> !join.onlyCorrelates(pair) && own.followsTime(Plans.side(pair, side)));
+    }
+
+    /** The columns of one side that hold a time, and are compared with the other side's. */
+    private static List<Read> comparedTimes(Operator join, int side) {
+        JsonNode condition = join.node().path("condition");
+        return Stream.concat(
+                        timeConditions(join, 1 - side)
+                                .flatMap(pair -> new Read(Plans.side(pair, side), join.child(side)).columns()),
+                        new Read(condition, join.inputOf(condition))
+                                .columns()
+                                .filter(column -> column.input().sideOf(column.index()) == side))
+                .filter(column -> Plans.typeOf(column.term()).equals(Plans.TIMESTAMPTZ)
+                        || (Plans.typeOf(column.term()).matches(Picks.TYPES)
+                                && new PlanFilters(column.input()).followsTime(column.term())))
+                .toList();
+    }
+}
