@@ -8,7 +8,7 @@
 | Seed 67 of `--silent` gave 0.9575 for 221 of 231. | A split's child counted an unknown home against all keys of the last five minutes, many of which had no rows. | Only keys of the window count, and a part of a row is a row. |
 | A task added in a hold gave 0.87 for 80 of 200 rows, and for 5 of 125. | Keys stood for rows whatever the task grouped or filtered by. | Each unknown key has at least one row. If the task groups by home, homes are counted. |
 
-**Cost.** A task with a filter that is added in a hold, or split in one, can still claim less than it has.
+**Cost.** A task with a filter that is added in a hold, or split in one, can still claim less than it has. That cannot be helped in general. A home has been silent since before the task began, and its backlog either passes `WHERE load > 0` or does not. Until it arrives the cluster has the same bytes, and the true shares differ. Too low a coverage only delays a result. A filter on the key alone could be tried on the silent keys, which was not built.
 
 **Tests.** Four new cases of `CoverageOfRowsTest`. The one for new homes pins what was already right.
 

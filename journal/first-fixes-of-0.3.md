@@ -56,5 +56,5 @@ Second readers found no test that hides a loss, but these cover less than in 0.3
 
 - Seven starved nodes with TLS were not whole 90 s after a stop of all, and refused some rows as `late` within `outage.lateness`.
 - A recorded history had one row of a backlog refused as `late` just after a SIGTERM.
-- Going live records the whole gap after the history as `delayed`.
+- Going live records the whole gap after the history as `delayed`. That is as [designed](misleading-causes.md): those results are decided under the wall clock, past their ceilings, and say why.
 - Under load, the sink wrote 6 of 100,000 dead letters twice.

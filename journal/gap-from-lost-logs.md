@@ -17,7 +17,7 @@ At first that slide outlived a start of the whole cluster. `RestoreTest` then sh
 - The first version ended the gap at the removal. A lost reading may have been sent ahead, as [a restore](../docs/backup.md#the-gap) allows for. A live gap now reaches `ahead` further.
 - With the steps in the other order, the removal sees one node lost and one merely down. It warned of nothing, and that node could then join empty and complete the loss. The reply now names that risk, and the admission of the empty directory gives the gap. Giving it at the removal would have been simpler, but false whenever the node comes back whole.
 
-**Tests.** `LostSecondsTest`. `RandomRemovalsTest` draws joins and readers, loses two machines, and holds every result without a `gap` against a brute force. `LaggingSurvivorTest` no longer excuses the seconds that were open at the loss.
+**Tests.** `LostSecondsTest`. Of its first six cases, three fail without the removal's gap, and four without the committed slide. `RandomRemovalsTest` draws joins and readers, loses two machines, and holds every result without a `gap` against a brute force. `LaggingSurvivorTest` no longer excuses the seconds that were open at the loss.
 
 **Cost.** One number for each stream in the control state. A live stream that loses two of three replicas always gets a gap, from a few seconds before the loss until `ahead` after the removal, even if its third copy was whole.
 

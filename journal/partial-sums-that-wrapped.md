@@ -10,6 +10,6 @@ Dividing the limit by the batch's size was shorter, but would have sent all 200,
 
 A wrong guess: `Math.addExact` in the fold, as a second guard. `PartialAggregatesTest` showed that the readings which `WHERE` leaves out share a row whatever their size. Its sums wrap, and are never read.
 
-**Not mended.** A sum that 0.3.0 wrapped is in a derived stream's log, where it looks like any other. It counts until it leaves the window, or the task is deleted and applied again.
+**Not mended.** A sum that 0.3.0 wrapped is in a derived stream's log, where it looks like any other. It counts until it leaves the window, or the task is deleted and applied again. [A label was weighed](wrong-rows-in-a-window.md#wrapped-sums).
 
 **Test.** `EdgeGraphsTest.aMeanOfMoreReadingsThanABatchHolds`.

@@ -5,12 +5,15 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from audit.graphs.grid import LATENESS_S, OUTAGE_LATENESS_S, Batch
+from audit.graphs.grid import HOMES, LATENESS_S, OUTAGE_LATENESS_S, Batch
 from audit.graphs.relations import CEILING_S, Relation
 
 Result = dict[str, Any]
 
 CLOCK_ERROR_S = 0.5
+
+# A partition whose rows are unknown counts by its share of the hashes, over which so few homes lie unevenly.
+COVERAGE_ERROR = 0.3
 
 
 def breaches(task: Relation, readings: list[list[Result]]) -> Iterator[str]:
@@ -31,6 +34,8 @@ def breaches(task: Relation, readings: list[list[Result]]) -> Iterator[str]:
                 yield f"{end} has {list(got - true)[:4]} and lacks {list(true - got)[:4]}, under {label}"
             if not _label_fits(result) or not (label["complete"] or task.partial):
                 yield f"{end} is labelled {label}"
+            if task.keys == ["home"] and len(true) == HOMES and label["coverage"] > len(got) / HOMES + COVERAGE_ERROR:
+                yield f"{end} has only {len(got)} of {HOMES} rows, under {label}"
             content = got, label, result["decided_at"]
             if seen.setdefault(end, content) != content:
                 yield f"{end} was revised"

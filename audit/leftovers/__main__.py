@@ -18,6 +18,7 @@ CASES = {
     "spills": (logs.spills, "-Xmx200m"),
     "halts": (logs.halts, "-Xmx2g"),
     "plans": (plans.wrong_plans, "-Xmx512m"),
+    "readers": (plans.rows_passed_on, "-Xmx512m"),
     "index": (plans.shared_index, "-Xmx512m"),
 }
 

@@ -58,6 +58,26 @@ def wrong_plans(user: User) -> None:
         user.expect_result(f"{name}_again", 720, truth)
 
 
+def rows_passed_on(user: User) -> None:
+    """A failure that 0.3.0 hid is over by the upgrade, but its rows are still in a reader's window."""
+    user.declare()
+    user.add(
+        hiding=f"SELECT home, plug, {JOULES}, CAST(COUNT(*) FILTER (WHERE load > 0) AS DOUBLE) / COUNT(*) AS lit"
+        f" {MINUTE}, plug",
+        sound=f"SELECT home, plug, {JOULES}, AVG(load) AS mean, COUNT(*) AS n {MINUTE}, plug",
+    )
+    for name in ("hiding", "sound"):
+        user.add(**{f"of_{name}": f"SELECT home, SUM(joules) AS j FROM {tumble(300, name)} GROUP BY window_end, home"})
+    user.start_clock()
+    user.save([(ms, 1, plug, 1) for ms in (0, 120_000, 180_000, 240_000) for plug in (1, 2)] + [(60_000, 1, 1, 1)])
+    user.seal(180)
+    user.expect_result("hiding", 180, [[1, 1, 60, 1], [1, 2, 60, 1]])
+
+    user.upgrade()
+    user.seal(300)
+    expect("gaps", [user.has_gap(name, 300) for name in ("of_hiding", "of_sound")], [True, False])
+
+
 def shared_index(user: User) -> None:
     """Two filters print alike, so the second task is given the first one's index."""
     draw = random.Random(1)
@@ -80,14 +100,18 @@ def shared_index(user: User) -> None:
     play(range(40))
     user.expect_result("mistyped", 40, [])
     user.add(corrected=_outliers("'kitchen', 'loft'"))
+    recent = "HOP(TABLE corrected, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '10' SECOND)"
+    user.add(often=f"SELECT home, COUNT(*) AS n FROM {recent} GROUP BY window_end, home")
     play(range(40, 58))
     answer = user.result("corrected", 58)
     expect(f"0.3.0 has wrong rows, in {answer}", isinstance(answer, list) and answer != truth(58), True)
+    expect("0.3.0 gives its reader a gap", user.has_gap("often", 58), False)
 
     user.upgrade()
     play(range(58, 130))
     for end in range(59, 131):
         user.expect_result("corrected", end, truth(end))
+    expect("its reader's gaps", [end for end in range(58, 70) if user.has_gap("often", end)], list(range(59, 68)))
 
 
 def _outliers(rooms: str) -> str:

@@ -44,12 +44,18 @@ class User:
 
     def result(self, task: str, second: int, url: str = "") -> object:
         """Its rows in order, or its error's code."""
-        reply = read_results(url or self.cluster.running()[0], task, f"from={START + second}&limit=1")
-        line = json.loads(reply.body) if reply.status else {"error": reply.body}
+        line = self._line(task, second, url)
         return line.get("error") or sorted(line["rows"])
+
+    def has_gap(self, task: str, second: int) -> bool:
+        return "gap" in self._line(task, second)["quality"]
 
     def upgrade(self) -> None:
         expect("all serve after the upgrade", self.cluster.restart(range(3), self.new_launcher), True)
+
+    def _line(self, task: str, second: int, url: str = "") -> Any:
+        reply = read_results(url or self.cluster.running()[0], task, f"from={START + second}&limit=1")
+        return json.loads(reply.body) if reply.status else {"error": reply.body}
 
     def _post(self, path: str, body: object) -> Any:
         reply = self.cluster.ask(path, body)

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from audit.graphs.check import Result, breaches, changed_verdicts, wrong_verdicts
 from audit.graphs.follower import View
-from audit.graphs.grid import Batch
+from audit.graphs.grid import HOMES, Batch
 from audit.graphs.receiver import undelivered
 from audit.graphs.relations import Relation, Saved
 
@@ -48,6 +48,12 @@ class GraphsTest(unittest.TestCase):
         }
         for words, readings in flaws.items():
             self.assertIn(words, "".join(breaches(replace(TASK, partial=True), readings)))
+
+    def test_coverage_is_held_against_the_true_share_of_rows(self) -> None:
+        task = Relation("", ["home"], ["home"], 1, lambda _: [{"home": home} for home in range(HOMES)], partial=True)
+        for homes, overstated in [(HOMES // 2, False), (HOMES // 4, True)]:
+            half = result(1, complete=False) | {"rows": [[1, home] for home in range(homes)]}
+            self.assertEqual(bool(list(breaches(task, [[half]]))), overstated)
 
     def test_a_view_follows_changes(self) -> None:
         view = View(TASK)

@@ -181,7 +181,7 @@ public final class Restore {
         long restored = Math.max(from + 1, StreamSchema.slideOf(nowMs));
         long reached =
                 Math.max(restored, StreamSchema.slideOf(nowMs + source.schema().aheadMs()));
-        return new Backups.Gap(stream.id(), from, reached, decided, restored, null);
+        return new Backups.Gap(stream.id(), from, reached, decided, restored, null, null);
     }
 
     private void requireRoom(List<RestoreSteps.Offer> offers, Map<String, List<String>> holders) {

@@ -11,7 +11,7 @@ import io.surety.protocol.bytes.MalformedBytesException;
 /** One kind of request from the backup or restore command to a node, and its reply. Each may be repeated. */
 public record Step<Q, A>(String name, Codec<Q> request, Codec<A> reply) {
     /** The command reads and writes the control state and the nodes' files, so this rises with any of those formats. */
-    private static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     /** Checksums that are made on arrival would vouch for whatever the network had damaged. */
     static <T> byte[] seal(Codec<T> codec, T value) {

@@ -12,7 +12,6 @@ import java.util.List;
 /** A backup's requests to a running cluster, with a checksum that vouches for the damage. None may halt a node. */
 final class StepTarget {
     private static final long BACKUP = 7;
-    private static final int VERSION = 1;
 
     /** What the cluster allocates counts against each input, and its simulated files grow. */
     private static final int CALLS_PER_CLUSTER = 250;
@@ -52,7 +51,7 @@ final class StepTarget {
             specimen = new Specimen();
             var _ = cut();
         }
-        ByteWriter out = new ByteWriter().putByte(VERSION).putRaw(request, 0, request.length);
+        ByteWriter out = new ByteWriter().putByte(Step.VERSION).putRaw(request, 0, request.length);
         byte[] sealed = out.putInt(Crc32c.of(out.toBytes(), 0, out.size())).toBytes();
         try {
             byte[] reply = specimen.simulation.await(specimen.gateway.backupStep(step.name(), sealed));

@@ -8,8 +8,11 @@ import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.ResultsGoneException;
 import io.surety.api.Webhooks;
+import io.surety.backup.BackupSteps;
+import io.surety.platform.Crc32c;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
@@ -193,6 +196,18 @@ class BackupTest {
 
         assertThat(simulation.await(fleet.cluster.gateway(0).route("readings")).partitions())
                 .hasSize(5);
+    }
+
+    /** It would drop whatever it does not know of the control state. */
+    @Test
+    void theCommandOfTheLastReleaseIsRefused() {
+        ByteWriter out = new ByteWriter().putByte(1);
+        BackupSteps.RELEASE.request().write(out, 7L);
+        byte[] sealed = out.putInt(Crc32c.of(out.toBytes(), 0, out.size())).toBytes();
+
+        assertThatThrownBy(
+                        () -> simulation.await(fleet.cluster.gateway(0).backupStep(BackupSteps.RELEASE.name(), sealed)))
+                .hasMessageContaining("different releases");
     }
 
     @Test

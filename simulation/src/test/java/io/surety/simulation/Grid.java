@@ -199,7 +199,7 @@ final class Grid {
         moveTo(operator.restore(3));
     }
 
-    private void moveTo(SimulatedCluster restored) {
+    void moveTo(SimulatedCluster restored) {
         SimulatedCluster old = cluster;
         cluster = restored;
         IntStream.range(0, old.size()).forEach(node -> old.machine(node).kill());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,24 @@ class LostSecondsTest {
         JsonNode result = grid.results("t", second + 5, second + 5).getFirst();
         assertThat(Grid.rowsOf(result)).doesNotContain(Map.of("a", 1L));
         assertThat(result.get("quality").has("gap")).as("%s", result).isTrue();
+    }
+
+    @Test
+    void aRemovalThatIsOverGivesNoGapWhenAllNodesStartAndOneIsEmpty() {
+        grid.apply("streams: " + HOMES.replace("10m, clock: manual, partitions: 1", "5s, partitions: 4") + "}}");
+        addTask("SELECT COUNT(*) AS a FROM " + window("homes") + " GROUP BY window_end");
+        grid.cluster.machine(4).kill();
+        grid.run(TwoLostNodes.REMOVAL_AFTER_SECONDS);
+        grid.simulation.await(grid.cluster.gateway(0).removeNode(grid.cluster.id(4)));
+        grid.run(30);
+        long stopped = grid.simulation.nowMs() / 1000;
+        IntStream.range(0, 4).forEach(node -> grid.cluster.machine(node).kill());
+        grid.cluster.machine(3).disk().wipe();
+        IntStream.range(0, 4).forEach(grid.cluster::restart);
+        grid.run(20);
+
+        assertThat(grid.results("t", stopped - 10, stopped + 15))
+                .noneMatch(result -> result.get("quality").has("gap"));
     }
 
     private void start(String homes) {

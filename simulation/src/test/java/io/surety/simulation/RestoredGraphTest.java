@@ -1,13 +1,18 @@
 package io.surety.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus.TaskStatus;
+import io.surety.control.ControlSnapshot;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The labels of joins and readers, after a restore. */
 class RestoredGraphTest {
@@ -83,6 +88,51 @@ class RestoredGraphTest {
                 .isEqualTo(grid.results("early", at - 3, at + 3).stream()
                         .map(Grid::rowsOf)
                         .toList());
+    }
+
+    /** The node that takes the snapshots stalls once it has asked for the control group's, and results go on meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soItHasIfRowsAreWithheldInTheMiddleOfTheBackup(int nodesPastTheController) {
+        grid.declare("partitions: 1");
+        grid.apply("""
+                streams:
+                  readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT}, key: [home, plug], time: ts,
+                    lateness: 3s, remember: 20s, partitions: 1, outage: {below: 0.95, lateness: 5m, keys: silent}}
+                tasks:
+                  sums:
+                    sql: SELECT home, SUM(a) AS a FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND) GROUP BY window_end, home
+                    contract: {ceiling: 4s, fallback: {min_coverage: 0.5}}
+                  copy: {sql: "SELECT home, a FROM sums", contract: {ceiling: 6s, fallback: {inherit: true}}}
+                """);
+        grid.steady = true;
+        grid.goLive();
+        grid.run(30);
+        grid.silent = home -> home < 6;
+        grid.run(12);
+        BackupMachine operator = new BackupMachine(grid.simulation);
+        operator.firstNode = (grid.cluster.indexOf(grid.cluster.status(0).controller()) + nodesPastTheController) % 3;
+        grid.simulation.runFor(1_900 - grid.simulation.nowMs() % 1_000);
+        AtomicInteger stalls = new AtomicInteger();
+        grid.simulation.network().eavesdrop((_, message) -> {
+            if (new String(message, ISO_8859_1).contains(ControlSnapshot.TAKE.name())
+                    && stalls.getAndIncrement() == 0) {
+                grid.simulation.schedule(
+                        0, () -> grid.cluster.machine(operator.firstNode).pause(1_000));
+            }
+        });
+        long at = now();
+        operator.backUp(grid.cluster);
+        JsonNode published = grid.results("sums", at - 2, at - 2).getFirst();
+        grid.moveTo(operator.restore(3));
+        grid.run(15);
+
+        assertThat(published.get("rows")).hasSize(18);
+        for (String task : List.of("sums", "copy")) {
+            assertThat(grid.results(task, at - 2, at - 2).getFirst().get("rows"))
+                    .as(task)
+                    .hasSize(24);
+        }
     }
 
     private void advance(String stream) {

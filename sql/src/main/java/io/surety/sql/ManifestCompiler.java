@@ -141,7 +141,22 @@ public final class ManifestCompiler {
         if (replaced != null && !replaced.name().equals(stream.name())) {
             throw entry.error("SQL ignores case, so this name is taken by stream " + replaced.name());
         }
+        if (replaced == null) {
+            requireNoTaskIsReadAs(entry);
+        }
         return stream;
+    }
+
+    /** The reader would keep its plan, so the manifest in force would no longer say what runs. */
+    private void requireNoTaskIsReadAs(Entry stream) {
+        for (TaskDefinition reader : current.tasks()) {
+            for (String read : reader.tasksRead()) {
+                if (read.equalsIgnoreCase(stream.name())) {
+                    throw stream.error(
+                            "task " + reader.name() + " reads task " + read + " by this name; choose another");
+                }
+            }
+        }
     }
 
     private TaskDefinition planOnce(Entry entry) {

@@ -2,7 +2,6 @@ package io.surety.sql;
 
 import io.surety.protocol.ColumnType;
 import io.surety.query.graph.OperatorSpec;
-import io.surety.query.graph.Source;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
@@ -23,8 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +46,14 @@ public final class PlanReview implements Replanner {
             fresh = catalog.task(stored.name());
         } catch (Refusal refusal) {
             // Without a namesake, a name that has become ambiguous since says nothing against the plan.
-            boolean hasNamesake = tasksRead(stored).stream()
+            boolean hasNamesake = stored.tasksRead().stream()
                     .anyMatch(read -> catalog.taskNames().stream()
                                     .filter(read::equalsIgnoreCase)
                                     .count()
                             > 1);
             return hasNamesake ? "it reads one of two tasks whose names differ only in case" : null;
         }
-        if (!tasksRead(stored).equals(tasksRead(fresh))) {
+        if (!stored.tasksRead().equals(fresh.tasksRead())) {
             return "it reads a task whose name differs in case from the one that its query gives";
         }
         if (!keepersOfRows(stored).equals(keepersOfRows(fresh))) {
@@ -65,15 +62,6 @@ public final class PlanReview implements Replanner {
         return catalog.joinsUnlikeKeys && !divisions(stored).equals(divisions(fresh))
                 ? "it divides a join's key as the type of the other side's column"
                 : null;
-    }
-
-    private static Set<String> tasksRead(TaskDefinition task) {
-        return task.upstream().vertices().stream()
-                .flatMap(vertex -> vertex.inputs().stream())
-                .filter(edge -> edge.from().kind() == Source.Kind.TASK)
-                .map(edge -> edge.from().name())
-                .filter(name -> !Upstream.isInner(name))
-                .collect(Collectors.toSet());
     }
 
     /** In how many ways aggregates keep rows, for each branch that has any. */

@@ -50,6 +50,21 @@ class NamesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"streams, tops", "tables, tops", "streams, TOPS"})
+    void aNewStreamMayTakeATasksNameUnlessThatIsRead(String section, String name) {
+        Manifest unread = Examples.VOLTLINE.with(declare("tops", HOMES.replace("%s", "one"), Examples.VOLTLINE));
+        Manifest read = unread.with(declare("copy", "SELECT home, one FROM tops", unread));
+        String text =
+                "%s: {%s: {columns: {ts: TIMESTAMP, home: BIGINT, one: BIGINT}, key: [home], time: ts, lateness: 1s}}"
+                        .formatted(section, name);
+        Manifest namesake = ManifestCompiler.compile(text, unread);
+
+        assertThatThrownBy(() -> ManifestCompiler.compile(text, read))
+                .hasMessageContaining("task copy reads task tops by this name");
+        assertThat(ManifestCompiler.compile(text, read.with(namesake))).isEqualTo(namesake);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {6, 11, 26})
     void joinsThatDoubleArePlanned(int levels) {
         assertThat(plan(doubling(levels)).upstream().vertices()).hasSizeBetween(levels, 4 * levels);

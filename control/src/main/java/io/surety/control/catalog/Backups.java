@@ -20,17 +20,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
+ * @param recovering the streams that have closed no later slide since, and whose logs may so have yet to be copied
  */
 public record Backups(
         List<Pin> pins,
         List<Gap> gaps,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, Long> waived) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, Long> waived,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> recovering) {
     public Backups {
         waived = Objects.requireNonNullElseGet(waived, TreeMap::new);
+        recovering = Objects.requireNonNullElse(recovering, List.of());
     }
 
     public Backups(List<Pin> pins, List<Gap> gaps) {
-        this(pins, gaps, new TreeMap<>());
+        this(pins, gaps, new TreeMap<>(), List.of());
     }
 
     public static final Backups NONE = new Backups(List.of(), List.of());
@@ -60,6 +63,7 @@ public record Backups(
      *
      * @param decided by task id, the last result that was decided before the backup. Those keep their labels.
      * @param openAfter the slide past which readings are taken again, though some that were sent ahead are lost; null for {@code to}
+     * @param partition the only one that may go on without the slides up to {@code openAfter}; null for all
      * @param doubt null unless a removal lost a table's changes
      */
     public record Gap(
@@ -70,9 +74,12 @@ public record Backups(
             @Nullable Long openAfter,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer partition,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Doubt doubt) {
         public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
-            this(streamId, from, to, decided, null, null);
+            this(streamId, from, to, decided, null, null, null);
         }
 
         boolean touches(TaskEntry task, long windowEnd) {
@@ -143,7 +150,7 @@ public record Backups(
         List<Gap> inherited = new Graph(map)
                 .streamsBehind(derived).stream()
                         .flatMap(source -> before.gaps.stream().filter(gap -> gap.streamId == source.id()))
-                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, gap.doubt))
+                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, null, gap.doubt))
                         .distinct()
                         .sorted(Comparator.comparingLong(Gap::from))
                         .toList();
@@ -152,7 +159,7 @@ public record Backups(
             Stream<Gap> needed =
                     before.gaps.stream().filter(gap -> map.stream(gap.streamId).isPresent());
             draft.put(new Backups(
-                    before.pins, Stream.concat(needed, inherited.stream()).toList(), before.waived));
+                    before.pins, Stream.concat(needed, inherited.stream()).toList(), before.waived, before.recovering));
         }
     }
 
@@ -165,10 +172,10 @@ public record Backups(
         Doubt ended = new Doubt(table.id(), StreamSchema.slideOf(draft.clockMs(table)));
         List<Gap> gaps = before.gaps.stream()
                 .map(gap -> gap.doubts(table)
-                        ? new Gap(gap.streamId, gap.from, gap.to, gap.decided, gap.openAfter, ended)
+                        ? new Gap(gap.streamId, gap.from, gap.to, gap.decided, gap.openAfter, gap.partition, ended)
                         : gap)
                 .toList();
-        draft.put(new Backups(before.pins, gaps, before.waived));
+        draft.put(new Backups(before.pins, gaps, before.waived, before.recovering));
         draft.record("took table " + table.name() + " to be whole again", "requested");
     }
 
@@ -176,11 +183,30 @@ public record Backups(
         ClusterMap map = draft.map();
         SortedMap<Long, Long> due = new TreeMap<>();
         map.startedStreams().forEach(stream -> due.put(stream.id(), draft.dueThrough(stream)));
-        draft.put(new Backups(map.backups().pins, map.backups().gaps, due));
+        List<Long> ingested = map.startedStreams().stream()
+                .filter(stream -> !stream.derived())
+                .map(StreamEntry::id)
+                .toList();
+        draft.put(new Backups(map.backups().pins, map.backups().gaps, due, ingested));
     }
 
-    Backups plus(Gap gap) {
-        return new Backups(pins, Stream.concat(gaps.stream(), Stream.of(gap)).toList(), waived);
+    /** Takes a slide that all of a stream's partitions have closed, on enough disks. */
+    public static void noteRecovery(Draft draft, StreamEntry stream, long closed) {
+        Backups before = draft.map().backups();
+        if (before.recovering.contains(stream.id()) && closed > before.waivedThrough(stream.id())) {
+            List<Long> others =
+                    before.recovering.stream().filter(id -> id != stream.id()).toList();
+            draft.put(new Backups(before.pins, before.gaps, before.waived, others));
+        }
+    }
+
+    public static void add(Draft draft, Gap gap) {
+        Backups before = draft.map().backups();
+        draft.put(new Backups(
+                before.pins,
+                Stream.concat(before.gaps.stream(), Stream.of(gap)).toList(),
+                before.waived,
+                before.recovering));
     }
 
     /** Whether it is a table that may still lack changes. */
@@ -206,8 +232,17 @@ public record Backups(
 
     /** The last slide of a stream that a restore has given up, or Long.MIN_VALUE. */
     public long givenUpThrough(long streamId) {
+        return givenUpThrough(gap -> gap.streamId == streamId);
+    }
+
+    /** The same for one partition. What another has lost says nothing of where this one's copy ends. */
+    long givenUpThrough(long streamId, int partition) {
+        return givenUpThrough(gap -> gap.streamId == streamId && (gap.partition == null || gap.partition == partition));
+    }
+
+    private long givenUpThrough(Predicate<Gap> counts) {
         return gaps.stream()
-                .filter(gap -> gap.streamId == streamId)
+                .filter(counts)
                 .mapToLong(gap -> Objects.requireNonNullElse(gap.openAfter, gap.to))
                 .reduce(Long.MIN_VALUE, Math::max);
     }
@@ -243,6 +278,7 @@ public record Backups(
                 Stream.concat(before.pins.stream().filter(gone.negate()), added.stream())
                         .toList(),
                 before.gaps,
-                before.waived));
+                before.waived,
+                before.recovering));
     }
 }

@@ -215,8 +215,9 @@ public record ControlState(
         }
         long closed = everClosed(stream, partition, decidedClosed);
         // A removal has given those up, and their results say so.
-        long givenUp =
-                Math.min(map.backups().waivedThrough(stream.id()), map.backups().givenUpThrough(stream.id()));
+        long givenUp = Math.min(
+                map.backups().waivedThrough(stream.id()),
+                map.backups().givenUpThrough(stream.id(), partition.number()));
         return closed > Math.max(givenUp, partition.after()) ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** How a cluster goes on without slides that only removed nodes had, as changes to a {@link Draft}. */
 public final class Mending {
@@ -23,28 +24,35 @@ public final class Mending {
      * they may have moved on.
      */
     public static boolean lacksSlides(ControlState state, FeedId feed, long held, Map<Long, Long> decidedClosed) {
+        return lostThrough(state, feed, held, decidedClosed) > held;
+    }
+
+    /** The last of those slides. It is no later than {@code held} if there are none. */
+    private static long lostThrough(ControlState state, FeedId feed, long held, Map<Long, Long> decidedClosed) {
         ClusterMap map = state.map();
         Mark mark = state.markOfPart(feed);
         StreamEntry stream = map.streamOf(feed).orElse(null);
         if (mark == null || stream == null || held >= map.backups().waivedThrough(stream.id())) {
-            return false;
+            return held;
         }
         if (feed.kind() != FeedId.Kind.BLOCKS) {
-            return held >= mark.floor() && held < mark.safe();
+            return held >= mark.floor() ? mark.safe() : held;
         }
         PartitionEntry partition = map.partitionOf(feed).orElseThrow();
+        if (cannotBeDerived(state, stream, held)) {
+            // One that was split needs nothing past its fence.
+            return partition.through();
+        }
         long counted = state.knownClosed(stream, partition, decidedClosed);
-        // One that was split needs nothing past its fence.
-        return held < partition.through()
-                && (cannotBeDerived(state, stream, held)
-                        || (held < counted && counted <= map.backups().waivedThrough(stream.id())));
+        return counted <= map.backups().waivedThrough(stream.id()) ? counted : held;
     }
 
     /** Takes a feed that no copy has past a slide, and does nothing if none should. {@code before} has none mended. */
     public static void mend(Draft draft, ControlState before, FeedId feed, long held, Map<Long, Long> decidedClosed) {
         ControlState state = draft.state();
         StreamEntry stream = state.map().streamOf(feed).orElse(null);
-        if (stream == null || state.markOfPart(feed) == null || !lacksSlides(before, feed, held, decidedClosed)) {
+        long lost = lostThrough(before, feed, held, decidedClosed);
+        if (stream == null || state.markOfPart(feed) == null || lost <= held) {
             return;
         }
         if (feed.kind() != FeedId.Kind.BLOCKS) {
@@ -52,11 +60,7 @@ public final class Mending {
         } else if (cannotBeDerived(state, stream, held)) {
             FreshStart.restart(draft, new Graph(state.map()).readersOf(Source.stream(stream.name())), GONE);
         } else {
-            long counted = before.knownClosed(
-                    before.map().streamOf(feed).orElseThrow(),
-                    before.map().partitionOf(feed).orElseThrow(),
-                    decidedClosed);
-            labelAsLost(draft, stream, held, counted, counted);
+            labelAsLost(draft, stream, held, lost, feed.part());
             draft.record("gave up readings of " + stream.name() + " after slide " + held, "they were lost with a node");
         }
     }
@@ -101,7 +105,7 @@ public final class Mending {
                 }
             }
             if (from < to && !stream.derived()) {
-                labelAsLost(draft, stream, from, to, stream.origin());
+                labelAsLost(draft, stream, from, to, null);
             }
         }
     }
@@ -111,12 +115,10 @@ public final class Mending {
      * that has closed a later slide since has had them all copied.
      */
     public static void labelEmptied(Draft draft, String emptied) {
-        ControlState state = draft.state();
-        ClusterMap map = state.map();
+        ClusterMap map = draft.map();
         List<String> groups = new ArrayList<>();
         for (StreamEntry stream : map.startedStreams()) {
-            Long waived = map.backups().waived().get(stream.id());
-            if (waived == null || state.closed().getOrDefault(stream.id(), waived) > waived) {
+            if (!map.backups().recovering().contains(stream.id())) {
                 continue;
             }
             for (PartitionEntry partition : stream.partitions()) {
@@ -134,8 +136,13 @@ public final class Mending {
         labelLostMajorities(draft, groups);
     }
 
-    /** Gives a stream a gap, and all that are derived from it. */
-    private static void labelAsLost(Draft draft, StreamEntry stream, long from, long to, long openAfter) {
+    /**
+     * Gives a stream a gap, and all that are derived from it.
+     *
+     * @param mended the partition that now goes on without those slides, if one does
+     */
+    private static void labelAsLost(Draft draft, StreamEntry stream, long from, long to, @Nullable Integer mended) {
+        long openAfter = mended == null ? stream.origin() : to;
         Graph graph = new Graph(draft.map());
         for (StreamEntry each : graph.map().startedStreams()) {
             if (each.equals(stream) || graph.streamsBehind(each).contains(stream)) {
@@ -146,9 +153,9 @@ public final class Mending {
                         .forEach(task -> standing.put(
                                 task.id(),
                                 draft.markOf(FeedId.results(task.id())).safe()));
-                draft.put(draft.map()
-                        .backups()
-                        .plus(new Backups.Gap(each.id(), from, to, standing, openAfter, Backups.Doubt.of(stream))));
+                Backups.add(
+                        draft,
+                        new Backups.Gap(each.id(), from, to, standing, openAfter, mended, Backups.Doubt.of(stream)));
                 WebhookEdits.renew(draft, graph.map().tasksOf(each.id()));
             }
         }

@@ -55,6 +55,7 @@ final class Retention {
             }
             long closed = survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions());
             draft.noteClosed(stream, closed);
+            Backups.noteRecovery(draft, stream, closed);
             // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
             blocksFloor = Math.min(blocksFloor, Math.max(Long.MIN_VALUE + MARGIN_SLIDES, closed));
             blocksFloor = Math.min(blocksFloor, edges.after(FeedId.blocks(stream.id(), 0)));

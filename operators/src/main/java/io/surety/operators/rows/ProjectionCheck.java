@@ -28,13 +28,23 @@ public final class ProjectionCheck {
 
     /** The reader's stages that a partition must try on every row; often none. */
     public static List<Stage> stagesOf(QueryPlan plan) {
+        return stagesOf(plan, WindowAggregation::keepsRows);
+    }
+
+    /** Whether 0.3.0 left its stages untried although they can fail. It took every COUNT(*) to be positive. */
+    public static boolean wasWronglySkipped(QueryPlan plan) {
+        return !stagesOf(plan).equals(stagesOf(plan, _ -> false));
+    }
+
+    private static List<Stage> stagesOf(QueryPlan plan, Predicate<WindowAggregation> mayCountNone) {
         if (!plan.rowsStandAlone()) {
             return List.of();
         }
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
         Gather.Branch branch = plan.gather().rows();
         KeyedPlan.Feed feed = keyed.feeds().get(branch.feed());
-        BitSet positive = positiveColumns(keyed.windows().get(feed.window()));
+        WindowAggregation window = keyed.windows().get(feed.window());
+        BitSet positive = mayCountNone.test(window) ? new BitSet() : positiveColumns(window);
         for (Stage stage : feed.stages()) {
             positive = positiveColumns(stage, positive);
         }
@@ -82,9 +92,7 @@ public final class ProjectionCheck {
 
     private static BitSet positiveColumns(WindowAggregation window) {
         int first = window.keyPositions().size() + window.valueGroups().size();
-        return window.keepsRows()
-                ? new BitSet()
-                : columnsWhere(first, window.aggregates(), WindowAggregate.COUNT_ALL::equals);
+        return columnsWhere(first, window.aggregates(), WindowAggregate.COUNT_ALL::equals);
     }
 
     private static BitSet positiveColumns(Stage stage, BitSet before) {

@@ -1,9 +1,12 @@
 package io.surety.query.manifest;
 
+import io.surety.query.graph.Source;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A task as a manifest declares it, with its plan.
@@ -29,6 +32,16 @@ public record TaskDefinition(
     /** Whether the first release planned an AVG of it. */
     public boolean hasInexactMeans() {
         return plan.version() == 0 && sql.toUpperCase(Locale.ROOT).contains("AVG");
+    }
+
+    /** The users' tasks that its query names. */
+    public Set<String> tasksRead() {
+        return upstream.vertices().stream()
+                .flatMap(vertex -> vertex.inputs().stream())
+                .filter(edge -> edge.from().kind() == Source.Kind.TASK)
+                .map(edge -> edge.from().name())
+                .filter(name -> !Upstream.isInner(name))
+                .collect(Collectors.toSet());
     }
 
     public TaskDefinition withTerms(Contract newContract, long newRetainMs) {

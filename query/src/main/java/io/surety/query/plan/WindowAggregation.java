@@ -39,11 +39,15 @@ public record WindowAggregation(
         return new Measure(measure.value(), Expression.both(where, measure.filter()));
     }
 
-    /** Whether 0.3.0 may have given it another task's value index. It named them by a form in which texts were not quoted. */
-    public boolean indexesByText() {
+    public Stream<Measure> indexedMeasures() {
         return aggregates.stream()
                 .filter(aggregate -> aggregate.kind() == WindowAggregate.Kind.QUANTILE_EXCEEDS)
-                .map(aggregate -> indexed(aggregate.measure()))
+                .map(aggregate -> indexed(aggregate.measure()));
+    }
+
+    /** Whether 0.3.0 may have given it another task's value index. It named them by a form in which texts were not quoted. */
+    public boolean indexesByText() {
+        return indexedMeasures()
                 .flatMap(measure ->
                         Stream.concat(Stream.ofNullable(measure.value()), Stream.ofNullable(measure.filter())))
                 .anyMatch(value -> value.contains(part -> part.type().equals(ColumnType.VARCHAR)));
