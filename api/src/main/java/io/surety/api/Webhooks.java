@@ -1,5 +1,7 @@
 package io.surety.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,10 +38,20 @@ public interface Webhooks {
         }
     }
 
-    /** A webhook that a node is to send. */
-    record Duty(long id, WebhookDefinition definition, long taskId, long slideSeconds, Cursor cursor) {
+    /**
+     * A webhook that a node is to send.
+     *
+     * @param generation the control state's version that began it. Unlike an id, that rises even if all disks go back.
+     */
+    record Duty(
+            long id,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long generation,
+            WebhookDefinition definition,
+            long taskId,
+            long slideSeconds,
+            Cursor cursor) {
         public Duty at(Cursor moved) {
-            return new Duty(id, definition, taskId, slideSeconds, moved);
+            return new Duty(id, generation, definition, taskId, slideSeconds, moved);
         }
 
         /** The results that a cursor owes before a given one, if any. */

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.api.Gateway;
 import io.surety.api.Ticket;
 import io.surety.api.Webhooks;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +45,22 @@ class WebhookCursorTest {
                 .singleElement()
                 .matches(next -> next.id() != duty.id()
                         && next.cursor().owedFrom() > duty.cursor().owedFrom());
+    }
+
+    @Test
+    void itsGenerationRisesThoughAllDisksHaveGoneBack() {
+        List<SimulatedDisk.Copy> copies = IntStream.range(0, 3)
+                .mapToObj(node -> homes.cluster.machine(node).disk().copy())
+                .toList();
+        restartAll(_ -> {});
+        restartAll(_ -> {});
+        apply(HOOK, false);
+        long givenUp = duties(2).getFirst().generation();
+
+        restartAll(node -> homes.cluster.machine(node).disk().restore(copies.get(node)));
+        apply(HOOK, false);
+
+        assertThat(duties(2).getFirst().generation()).isGreaterThan(givenUp);
     }
 
     @Test
@@ -131,6 +150,12 @@ class WebhookCursorTest {
     private String apply(String text, boolean dryRun) {
         Manifest manifest = ManifestCompiler.compile(text, at(0, Gateway::manifest));
         return at(0, node -> node.apply(manifest, dryRun)).webhooks().getFirst().action();
+    }
+
+    private void restartAll(IntConsumer meanwhile) {
+        IntStream.range(0, 3).forEach(node -> homes.cluster.machine(node).kill());
+        IntStream.range(0, 3).forEach(meanwhile.andThen(homes.cluster::restart));
+        homes.cluster.awaitServing();
     }
 
     private void delete(Ticket ticket) {

@@ -54,7 +54,13 @@ public final class WebhookEdits {
         Webhooks.Cursor start = Webhooks.Cursor.before(first == null ? ResultQuery.FIRST : first);
         // It stays with its node, which ends the old deliveries before it begins the new.
         draft.put(new WebhookEntry(
-                new Webhooks.Duty(draft.newId(), wanted, task.id(), task.plan().slideSeconds(), start),
+                new Webhooks.Duty(
+                        draft.newId(),
+                        draft.version(),
+                        wanted,
+                        task.id(),
+                        task.plan().slideSeconds(),
+                        start),
                 before == null ? "" : before.node()));
         draft.record((before == null ? "added" : "changed") + " webhook " + wanted.name(), "requested");
         return new Applied.Change(wanted.name(), before == null ? "created" : "updated", first);
@@ -62,7 +68,7 @@ public final class WebhookEdits {
 
     /** Call it when results that may have been sent are made again. Changes could not build on what the receivers hold. */
     public static void renew(Draft draft, List<TaskEntry> tasks) {
-        tasks.forEach(task -> of(draft, task).forEach(entry -> draft.put(entry.renewed(draft.newId()))));
+        tasks.forEach(task -> of(draft, task).forEach(entry -> draft.put(entry.renewed(draft))));
     }
 
     static Applied.Change unchanged(WebhookDefinition wanted) {

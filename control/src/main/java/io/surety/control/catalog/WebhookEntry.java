@@ -50,10 +50,13 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
     }
 
     /** Its next generation, which goes on with every row. */
-    WebhookEntry renewed(long id) {
+    WebhookEntry renewed(Draft draft) {
         Webhooks.Cursor next = new Webhooks.Cursor(
                 duty.cursor().owedFrom(), false, duty.cursor().missed(), null);
-        return new WebhookEntry(new Webhooks.Duty(id, definition(), duty.taskId(), duty.slideSeconds(), next), node);
+        return new WebhookEntry(
+                new Webhooks.Duty(
+                        draft.newId(), draft.version(), definition(), duty.taskId(), duty.slideSeconds(), next),
+                node);
     }
 
     /** In a restored cluster it starts with every row, since its receiver may hold later ones from the old cluster. */

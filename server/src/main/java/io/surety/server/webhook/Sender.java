@@ -167,7 +167,7 @@ final class Sender implements Runnable {
         String id = Long.toHexString(ScopedId.of(gateway.clusterId(), duty.id())) + "-" + line.windowEnd();
         byte[] opening = ("{\"id\":\"" + id + "\",\"webhook\":\"" + name + "\",\"cluster\":\""
                         + Long.toHexString(gateway.clusterId())
-                        + "\",\"generation\":" + duty.id() + ",\"whole\":" + whole
+                        + "\",\"generation\":" + duty.generation() + ",\"whole\":" + whole
                         + (missed == null ? "" : ",\"missed\":" + Json.MAPPER.writeValueAsString(missed)) + ",")
                 .getBytes(StandardCharsets.UTF_8);
         int rest = line.end() - line.start() - 1;

@@ -33,7 +33,7 @@ final class ScriptedNode implements Webhooks {
     ScriptedNode(String script, int oldest, Cursor cursor) {
         this.script = script;
         this.oldest = oldest;
-        this.duty = new Duty(2, new WebhookDefinition("hook", "t", "pager"), 1, 1, cursor);
+        this.duty = new Duty(9, 2, new WebhookDefinition("hook", "t", "pager"), 1, 1, cursor);
     }
 
     Gateway gateway() {
@@ -58,7 +58,7 @@ final class ScriptedNode implements Webhooks {
 
     /** Returns once its senders have looked at the changed webhook many times. */
     void change() throws InterruptedException {
-        duty = new Duty(3, duty.definition(), 1, 1, Cursor.before(0));
+        duty = new Duty(8, 3, duty.definition(), 1, 1, Cursor.before(0));
         looks.drainPermits();
         looks.acquire(100);
     }
