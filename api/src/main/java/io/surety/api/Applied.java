@@ -42,5 +42,9 @@ public record Applied(
         public Change adoptedAt(long slide) {
             return fromSlide == null || slide <= fromSlide ? this : new Change(name, action, slide);
         }
+
+        public boolean creates(String wanted) {
+            return name.equals(wanted) && action.equals("created");
+        }
     }
 }

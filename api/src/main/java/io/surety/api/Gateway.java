@@ -35,6 +35,8 @@ public interface Gateway {
     /** For one of the changes below. Those that are given none take their own. */
     CompletableFuture<Ticket> ticket();
 
+    CompletableFuture<Ticket.Since> since(Ticket ticket);
+
     /** Starts moving everything off a node, or with false calls that off. The status shows when it is drained. */
     CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket);
 

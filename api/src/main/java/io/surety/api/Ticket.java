@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Taken before a change is asked for, and sent with every copy of that request. It ties the copies to each other, and to
@@ -15,6 +16,17 @@ import java.util.function.Supplier;
  */
 public record Ticket(long id, long madeAfter) {
     private static final int ATTEMPTS = 32;
+
+    /**
+     * What has been changed since a ticket was taken.
+     *
+     * @param own what its own call changed, or null unless that has been carried out
+     */
+    public record Since(Applied all, @Nullable Applied own) {
+        public boolean createdTask(String name) {
+            return all.tasks().stream().anyMatch(change -> change.creates(name));
+        }
+    }
 
     public static Ticket parse(String text) {
         try {

@@ -108,6 +108,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Ticket.Since> since(Ticket ticket) {
+        return serve(requests -> requests.since(ticket));
+    }
+
+    @Override
     public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
         return done(serve(requests -> requests.survive(redundancy, ticket)));
     }

@@ -103,6 +103,29 @@ class OwedSecondsTest {
     }
 
     @Test
+    void oneBatchThatLiveReadingsOvertookIsSaved() {
+        long slide = leaveOutOneBatch();
+
+        assertSaves(slide, home -> home < 30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like one that is held up", withExceptions = AssertionError.class)
+    void oneThatIsLostStopsNoResults() {
+        leaveOutOneBatch();
+
+        assertClosesOnTime();
+    }
+
+    private long leaveOutOneBatch() {
+        start(3, 300, 0, HOLD_MS);
+        long slide = slide();
+        run(1, home -> home >= 30);
+        run(30, _ -> true);
+        return slide;
+    }
+
+    @Test
     void partitionsThatLackNothingAskNobody() {
         start(4, 100, 0, HOLD_MS);
         assertThat(stream.rollCalls).isZero();

@@ -382,6 +382,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Ticket.Since> since(Ticket ticket) {
+        return completedFuture(new Ticket.Since(new Applied(List.of(), List.of()), null));
+    }
+
+    @Override
     public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
         return note("survive " + redundancy.survive() + " " + redundancy.computing(), ticket);
     }

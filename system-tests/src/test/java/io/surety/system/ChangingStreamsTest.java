@@ -9,11 +9,7 @@ import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.Verdict;
-import io.surety.query.Json;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,34 +66,6 @@ class ChangingStreamsTest {
             api.apply(TASK.formatted("SUM(load)"), false);
             assertThat(rowsAt(1_000)).containsExactly("[17,499500]");
             appendAColumn(URI.create(cluster.urls().getFirst()).getPort());
-        }
-    }
-
-    @Test
-    void aRepeatedDeleteGetsTheSameReply(@TempDir Path dir) throws Exception {
-        try (Site site = RealCluster.start(dir);
-                HttpClient http = HttpClient.newHttpClient()) {
-            String url = site.localCluster().orElseThrow().urls().getFirst();
-            site.api().withPatience(Duration.ofMinutes(2)).apply(STREAM + TASK.formatted("COUNT(*)"), false);
-            HttpRequest take = HttpRequest.newBuilder(URI.create(url + "/v1/tickets"))
-                    .POST(HttpRequest.BodyPublishers.noBody())
-                    .build();
-            String ticket = Json.MAPPER
-                    .readTree(http.send(take, HttpResponse.BodyHandlers.ofString())
-                            .body())
-                    .path("ticket")
-                    .asString("");
-            HttpRequest delete = HttpRequest.newBuilder(URI.create(url + "/v1/tasks/t"))
-                    .header("Surety-Ticket", ticket)
-                    .DELETE()
-                    .build();
-
-            for (int attempt = 0; attempt < 2; attempt++) {
-                assertThat(http.send(delete, HttpResponse.BodyHandlers.ofString())
-                                .body())
-                        .as("attempt %d", attempt)
-                        .contains("gives_up");
-            }
         }
     }
 

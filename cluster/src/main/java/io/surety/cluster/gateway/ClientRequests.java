@@ -96,6 +96,10 @@ public final class ClientRequests {
                 state -> new Ticket(links.platform().random().nextLong(), state.version()));
     }
 
+    public CompletableFuture<Ticket.Since> since(Ticket ticket) {
+        return Async.map(loop, control.refresh(), state -> state.map().history().since(ticket));
+    }
+
     public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
         ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, new Request(ticket));
         return Async.then(

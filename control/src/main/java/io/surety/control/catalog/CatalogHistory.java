@@ -71,6 +71,12 @@ public record CatalogHistory(
         return receiptOf(ticket.id(), ticket.madeAfter()).orElseThrow().changes();
     }
 
+    public Ticket.Since since(Ticket ticket) {
+        Optional<Receipt> own = receiptOf(ticket.id(), ticket.madeAfter()).filter(receipt -> receipt.refusal == null);
+        return new Ticket.Since(
+                changesAfter(ticket.madeAfter()), own.map(Receipt::changes).orElse(null));
+    }
+
     /** Every change that users have made to streams and tasks since a version. */
     Applied changesAfter(long since) {
         requireAllAfter(since);

@@ -118,9 +118,7 @@ public final class UserEdits {
         if (present.isEmpty() || Upstream.isInner(name)) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is no " + kind + " " + name);
         }
-        if (since.stream()
-                .anyMatch(
-                        change -> change.name().equals(name) && change.action().equals("created"))) {
+        if (since.stream().anyMatch(change -> change.creates(name))) {
             throw new SuretyException(
                     ErrorCode.NOT_FOUND, "the present " + kind + " " + name + " was created after this call began");
         }

@@ -1,11 +1,15 @@
 package io.surety.server.http;
 
 import io.surety.api.ClockMove;
+import io.surety.api.ClockState;
 import io.surety.api.Gateway;
 import io.surety.api.Ticket;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.Json;
 import io.surety.query.manifest.FirstResults;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.request.Failures;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.concurrent.CompletableFuture;
@@ -36,21 +40,51 @@ record ClockCall(Gateway gateway) {
                 .use(
                         request,
                         ticket -> closeMs == null
-                                ? gateway.moveClock(request.name(), move, ticket)
-                                        .thenApply(Reply::ok)
+                                ? move(request, move, ticket).thenApply(Reply::ok)
                                 : closeWindows(request.name(), StreamSchema.slideOf(closeMs), limitMs, load, ticket));
     }
 
-    /** Seals as far as each task that is made from the stream needs for its first result that holds a slide. */
+    /** A time that was not yet past when its ticket was taken has been overtaken, perhaps after a first copy had set it. */
+    private CompletableFuture<ClockState> move(Request request, ClockMove move, Ticket ticket) {
+        TicketClocks taken = Tickets.clocksOf(request);
+        Long nowMs = move.nowMs();
+        return gateway.moveClock(request.name(), move, ticket).exceptionallyCompose(thrown -> {
+            boolean overtaken = Failures.explain(thrown).code() == ErrorCode.CONFLICT
+                    && taken != null
+                    && nowMs != null
+                    && gateway.streams().streams().stream()
+                            .filter(stream -> stream.name().equals(request.name()))
+                            .map(stream -> taken.byStream().get(stream.id()))
+                            .anyMatch(seen -> seen != null && seen.clockMs() <= nowMs);
+            return overtaken
+                    ? gateway.moveClock(request.name(), new ClockMove(null, move.seal(), move.load()), ticket)
+                    : CompletableFuture.failedFuture(thrown);
+        });
+    }
+
+    /**
+     * Seals as far as each task that is made from the stream needs for its first result that holds a slide. Tasks that are newer
+     * than the ticket do not count, or a late copy of the call would seal more than the first.
+     */
     private CompletableFuture<Reply> closeWindows(
             String stream, long slide, @Nullable Long limitMs, ClockMove.@Nullable Progress load, Ticket ticket) {
-        return gateway.manifest().thenCompose(manifest -> {
+        return tasksOlderThan(ticket).thenCompose(manifest -> {
             long windowEnd = FirstResults.latest(manifest, stream, slide);
             long seal = limitMs == null ? windowEnd : Math.min(windowEnd, Math.floorDiv(limitMs, 1000));
             return gateway.moveClock(stream, new ClockMove(null, seal, load), ticket)
                     .thenApply(state ->
                             Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));
         });
+    }
+
+    private CompletableFuture<Manifest> tasksOlderThan(Ticket ticket) {
+        return gateway.manifest()
+                .thenCompose(manifest -> gateway.since(ticket)
+                        .thenApply(since -> new Manifest(
+                                manifest.streams(),
+                                manifest.tasks().stream()
+                                        .filter(task -> !since.createdTask(task.name()))
+                                        .toList())));
     }
 
     private static @Nullable Long timeMs(JsonNode body, String field) {

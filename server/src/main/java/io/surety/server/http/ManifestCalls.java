@@ -6,15 +6,18 @@ import io.surety.api.Gateway;
 import io.surety.api.Redundancy;
 import io.surety.api.Ticket;
 import io.surety.control.planning.StateEstimate;
+import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Durations;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.server.explain.Explanation;
+import io.surety.server.request.Failures;
 import io.surety.server.webhook.Receivers;
 import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
@@ -38,7 +41,18 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                                 request,
                                 text,
                                 ticket -> gateway.manifest()
-                                        .thenComposeAsync(current -> apply(text, current, dryRun, ticket), compiler)));
+                                        .thenComposeAsync(current -> apply(text, current, dryRun, ticket), compiler)
+                                        .exceptionallyCompose(thrown -> firstReplyOr(thrown, request, ticket))));
+    }
+
+    /** A manifest that an earlier copy applied may no longer compile, as when its stream has since been deleted. */
+    private CompletableFuture<Reply> firstReplyOr(Throwable thrown, Request request, Ticket ticket) {
+        SuretyException refusal = Failures.explain(thrown);
+        if (Tickets.clocksOf(request) == null || refusal.code().retryable()) {
+            throw refusal;
+        }
+        return gateway.since(ticket)
+                .thenApply(since -> Reply.ok(Optional.ofNullable(since.own()).orElseThrow(() -> refusal)));
     }
 
     private CompletableFuture<Reply> apply(String text, Manifest current, boolean dryRun, Ticket ticket) {

@@ -143,6 +143,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Ticket.Since> since(Ticket ticket) {
+        return node.since(ticket);
+    }
+
+    @Override
     public CompletableFuture<Void> survive(Redundancy redundancy, Ticket ticket) {
         return node.survive(redundancy, ticket);
     }
