@@ -11,3 +11,5 @@
 A wrong guess: my first test held a reader that was added in the hold to the true share, 0.50, and it said 0.52. It cannot know rows that it never had, so that case is held to the share of keys.
 
 **Test.** `CoverageOfRowsTest.aReaderCountsTheRowsOfThePartitionsThatItWithholds`.
+
+`audit.graphs` holds the `coverage` of any result that should have a row for each home against its true share. It allows 0.3 more, since an unknown partition counts by its hashes, and those of its 48 homes are that uneven over eleven partitions. In one run, none of some 2,200 readings of partial results claimed more than it had.

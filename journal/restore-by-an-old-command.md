@@ -6,8 +6,8 @@
 
 **Cause.** The command rewrites the control state, and the old one dropped the fields that it did not know. Its messages carry a version for just this case, which nobody raised when that format changed.
 
-**Fix.** The version is 2.
+**Fix.** The version is 2, and so is that of a backup's index, so that old nodes are not given a new backup either.
 
-**Test.** `BackupTest.theCommandOfTheLastReleaseIsRefused`.
+**Test.** `BackupTest.theCommandOfTheLastReleaseIsRefused` and `norDoesItReadANewBackup`.
 
 **Cost.** A backup before the upgrade needs the old command line, and one after it the new.

@@ -9,6 +9,7 @@ None of these was fixed. No code was tried: the arguments are on paper.
 | J49 | Two disks go back, and the third is whole. Or it was cut off just before the two acknowledged one more reading. | `DoubtfulDisksTest` |
 | J21, and perhaps J72 | Up to the stamp, a commit that takes 2 ms looks like one that takes 12 s. A correcting entry [moves the gap to itself](late-commits.md). J72 was not traced. | `LateCommitTest` |
 | J12 | Two control nodes published an approximate result while the third was cut off, or they died first. Only they stored it. On more than three nodes, further copies could narrow this. | `LaggingSurvivorTest` |
+| J26 | A node that is cut off refuses ten requests, or gets none, and its disk is then destroyed. No other node has heard of either. A node in touch could wait for a second disk before each refusal, which was [decided against](last-counts.md). | `RecordTest` |
 
 That covers the first case of each. Their other cases, and the bugs below, are not shown to be impossible.
 

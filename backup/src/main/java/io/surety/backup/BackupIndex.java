@@ -28,7 +28,10 @@ public record BackupIndex(long clusterId, long atMs, SortedMap<Long, Long> whole
     static final String FEEDS = "feeds";
     static final String KEPT = "kept";
 
-    private static final int FORMAT_VERSION = 1;
+    /** It rises with {@link Step#VERSION}, so that an earlier release refuses the whole backup. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int OLDEST_VERSION = 1;
     private static final Pattern PATH =
             Pattern.compile("(" + GROUPS + "|" + FEEDS + "|" + KEPT + ")(/\\w[\\w.-]{0,99}){1,3}");
     private static final Codec<SortedMap<Long, Long>> SLIDES = Codec.LONG.mapTo(Codec.LONG);
@@ -95,7 +98,7 @@ public record BackupIndex(long clusterId, long atMs, SortedMap<Long, Long> whole
         }
         try {
             CheckedFile.Versioned found =
-                    CheckedFile.unwrap("the backup's index", FORMAT_VERSION, FORMAT_VERSION, stored);
+                    CheckedFile.unwrap("the backup's index", OLDEST_VERSION, FORMAT_VERSION, stored);
             if (found == null) {
                 throw damaged("its index does not match its checksum");
             }

@@ -121,7 +121,7 @@ final class BackupMachine {
         });
     }
 
-    private byte[] read(String path) {
+    byte[] read(String path) {
         byte[] content = platform.disk().read(path);
         if (damage.test(path)) {
             content[simulation.random().nextInt(content.length)] ^= 4;

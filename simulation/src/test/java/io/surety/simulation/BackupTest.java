@@ -15,6 +15,7 @@ import io.surety.platform.sim.Simulation;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.WebhookDefinition;
+import io.surety.storage.CheckedFile;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -208,6 +209,15 @@ class BackupTest {
         assertThatThrownBy(
                         () -> simulation.await(fleet.cluster.gateway(0).backupStep(BackupSteps.RELEASE.name(), sealed)))
                 .hasMessageContaining("different releases");
+    }
+
+    @Test
+    void norDoesItReadANewBackup() {
+        fleet.start("");
+        backUp();
+
+        assertThatThrownBy(() -> CheckedFile.unwrap("index", 1, 1, operator.read("index")))
+                .hasMessageContaining("has format version");
     }
 
     @Test
