@@ -25,9 +25,9 @@
 
 **Cost.** A byte in each beat and pulse, and a trip between two loops for each 64 kB of catching up. A node whose partitions need between 75% of its budget and its whole heap now waits, and says why, where it came back with its tasks stopped.
 
-**Not mended.**
+**Not mended then.** [A later entry](one-heap-for-all-that-catch-up.md) has the first, and the case of several partitions.
 
-- A node loads its own stored snapshot whatever its size, and so does a needed replica. Either can still run out of heap, which ends that node alone. The two marked tests in `TightChangesTest` hold 31 and 27 MB on a heap of 16 MiB.
+- A node loaded its own stored snapshot whatever its size, and so did a needed replica. Two marked tests held 31 and 27 MB on a heap of 16 MiB.
 - While a replica that has caught up has no heap free, spills come back at 128 kB a second.
 
 **Still open with several partitions.** An independent test returned a node with 96 MB to two partitions of 1.5 million keys, and with 128 MB to six. It ran out of heap, as on 0.3.0. With one partition it waited. The likely cause is that their steps overshoot together, and that a snapshot is fetched before it is judged.

@@ -26,14 +26,12 @@ public interface ReplicatedMachine<R> {
 
     void restore(byte[] snapshot);
 
-    /** Whether it would be {@link #isFull full} if it were restored from a snapshot. Called on any loop. */
-    default boolean wouldBeFull(byte[] snapshot) {
-        return false;
-    }
+    /** Its own stored snapshot cannot be restored for now. The files that it stands on must stay. */
+    default void keepFilesOf(byte[] snapshot) {}
 
-    /** Whether it holds more heap than its node would have agreed to. Called on any loop. */
-    default boolean isFull() {
-        return false;
+    /** Called once, on the main loop. */
+    default MachineHeap heap() {
+        return MachineHeap.UNLIMITED;
     }
 
     /**

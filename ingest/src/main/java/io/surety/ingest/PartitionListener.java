@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.consensus.MachineHeap;
 import io.surety.consensus.ReplicatedMachine;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,14 +23,9 @@ public interface PartitionListener {
         return Long.MAX_VALUE;
     }
 
-    /** See {@link ReplicatedMachine#isFull}. */
-    default boolean isFull() {
-        return false;
-    }
-
-    /** The same if its keys and open readings needed so much. If so, the leader is asked to spill. */
-    default boolean wouldBeFullWith(long heapBytes) {
-        return false;
+    /** See {@link ReplicatedMachine#heap}. */
+    default MachineHeap heap() {
+        return MachineHeap.UNLIMITED;
     }
 
     /** Whether a snapshot may be taken whose keys and open readings need so much more heap than the replica's own. */

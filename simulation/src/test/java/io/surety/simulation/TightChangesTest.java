@@ -6,9 +6,6 @@ import io.surety.api.FileSizes;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.storage.SegmentLimits;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes that would take more heap or disk than the nodes have. */
 class TightChangesTest {
@@ -53,123 +50,6 @@ class TightChangesTest {
         homes.run(15);
         assertThat(homes.results("joined", homes.now() - 12, homes.now() - 5))
                 .allMatch(result -> result.at("/rows/0/1").asLong() == 1_200);
-    }
-
-    @Test
-    void aReplicaThatComesBackWithLessHeapStaysWithinItsBudget() {
-        TightCluster tight = new TightCluster(3, 1L << 30, 1);
-        SimulatedCluster cluster = tight.homes.cluster;
-        cluster.machine(2).kill();
-        tight.homes.run(3);
-        tight.send("meters", 0, 0, 300_000);
-        cluster.machine(2).setHeapBytes(16 << 20);
-        cluster.restart(2);
-        tight.homes.run(10);
-        assertThat(cluster.gateway(2).heap().usedBytes())
-                .isLessThan(cluster.gateway(2).heap().limitBytes());
-    }
-
-    /** The longer backlog is past the leader's log, so it comes as a snapshot. */
-    @ParameterizedTest
-    @ValueSource(ints = {300_000, 1_200_000})
-    void itCatchesUpOnceTheBacklogHasClosed(int keys) {
-        TightCluster tight = new TightCluster(4, 1L << 30, 1);
-        SimulatedCluster cluster = tight.homes.cluster;
-        returnSmallAfter(tight, keys);
-        assertThat(cluster.status(2).reasons()).anyMatch(reason -> reason.contains("to fit this node's heap"));
-
-        tight.advance("meters", 7_200);
-        tight.run(30);
-        tight.advance("meters", 7_201);
-        tight.run(20);
-        assertThat(cluster.status(2).reasons()).isEmpty();
-    }
-
-    @Test
-    void itCatchesUpRegardlessIfItsPartitionNeedsIt() {
-        TightCluster tight = new TightCluster(5, 1L << 30, 1);
-        returnSmallAfter(tight, 300_000);
-
-        tight.homes.cluster.machine(1).kill();
-        tight.homes.run(10);
-        assertThat(tight.homes.cluster.status(2).reasons())
-                .noneMatch(reason -> reason.contains("to fit this node's heap"));
-        tight.advance("meters", 7_200);
-        tight.homes.run(30);
-        tight.advance("meters", 7_201);
-        tight.homes.run(5);
-        tight.send("meters", 7_201, 0, 10);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a needed replica takes everything", withExceptions = AssertionError.class)
-    void itStaysWithinItsHeapIfItsPartitionNeedsIt() {
-        TightCluster tight = new TightCluster(5, 1L << 30, 1);
-        returnSmallAfter(tight, 600_000);
-
-        tight.homes.cluster.machine(1).kill();
-        tight.homes.run(10);
-        assertThat(tight.homes.cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
-    }
-
-    @Test
-    @ExpectedToFail(value = "it loads its own snapshot whatever the size", withExceptions = AssertionError.class)
-    void itStaysWithinItsHeapIfItHadTheKeysBefore() {
-        TightCluster tight = new TightCluster(8, 1L << 30, 1);
-        SimulatedCluster cluster = tight.homes.cluster;
-        tight.send("meters", 0, 0, 600_000);
-        // Enough entries to call for a snapshot.
-        for (int key = 0; key < 5_200; key++) {
-            tight.send("meters", 1, key, 1);
-        }
-        tight.homes.run(20);
-
-        cluster.machine(2).kill();
-        cluster.machine(2).setHeapBytes(16 << 20);
-        cluster.restart(2);
-        tight.homes.run(10);
-        assertThat(cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
-    }
-
-    @Test
-    void whileItWaitsTheOthersSaveNewKeys() {
-        TightCluster tight = new TightCluster(6, 1L << 30, 1);
-        returnSmallAfter(tight, 300_000);
-
-        tight.send("meters", 1, 300_000, 20_000);
-        tight.run(5);
-    }
-
-    /** The ids of expired keys keep their places below one that is in use. */
-    @Test
-    void itTakesNoSnapshotWhoseFreeIdsDoNotFit() {
-        TightCluster tight = new TightCluster(7, 1L << 30, 1);
-        returnSmallAfter(tight, 340_000);
-
-        tight.advance("meters", 7_200);
-        tight.homes.simulation.runFor(200);
-        tight.send("meters", 7_201, 339_999, 1);
-        tight.run(30);
-        tight.advance("meters", 7_201);
-        tight.run(20);
-        assertThat(tight.homes.cluster.status(2).reasons())
-                .anyMatch(reason -> reason.contains("to fit this node's heap"));
-    }
-
-    /** No spill takes keys off the heap. */
-    private static void returnSmallAfter(TightCluster tight, int keys) {
-        SimulatedCluster cluster = tight.homes.cluster;
-        cluster.machine(2).kill();
-        tight.homes.run(3);
-        tight.send("meters", 0, 0, keys);
-        tight.homes.run(20);
-        cluster.machine(2).setHeapBytes(16 << 20);
-        cluster.restart(2);
-        for (int second = 0; second < 15; second++) {
-            tight.homes.run(1);
-            assertThat(cluster.gateway(2).heap().usedBytes())
-                    .isLessThan(cluster.gateway(2).heap().limitBytes());
-        }
     }
 
     private static long bytesOfBlocks(Homes homes) {

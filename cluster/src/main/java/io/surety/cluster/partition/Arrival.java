@@ -1,7 +1,9 @@
 package io.surety.cluster.partition;
 
 import io.surety.cluster.services.PartitionHeap;
+import io.surety.consensus.MachineHeap;
 import io.surety.control.catalog.PartitionEntry;
+import io.surety.ingest.machine.PartitionMachine;
 import io.surety.mesh.Async;
 import io.surety.mesh.Links;
 import io.surety.platform.Loop;
@@ -10,10 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a partition that is moving to this node waiting until there is heap for its keys and open readings. A replica that
- * has a vote waits only while its group can do without it, since it may be needed to close the very seconds that fill the heap.
+ * Keeps a partition that is moving to this node, or catching up here, waiting until there is heap for its keys and open
+ * readings. One that its group needs may pass the budget, since it may have to close the very seconds that fill the heap.
  */
-final class Arrival {
+final class Arrival implements MachineHeap {
     private static final Logger LOG = LoggerFactory.getLogger(Arrival.class);
 
     /** The leader answers each refusal with a new snapshot. */
@@ -21,14 +23,22 @@ final class Arrival {
 
     private final Links links;
     private final PartitionHeap heap;
+    private final PartitionHeap.Account account;
     private final Loop loop;
     private final String groupName;
     private boolean arriving;
     private boolean waiting;
 
-    Arrival(Links links, PartitionHeap heap, Loop loop, String groupName, PartitionEntry entry) {
+    Arrival(
+            Links links,
+            PartitionHeap heap,
+            PartitionHeap.Account account,
+            Loop loop,
+            String groupName,
+            PartitionEntry entry) {
         this.links = links;
         this.heap = heap;
+        this.account = account;
         this.loop = loop;
         this.groupName = groupName;
         update(entry);
@@ -38,13 +48,23 @@ final class Arrival {
         arriving = entry.placement().learners().contains(links.self());
     }
 
-    /** For a replica that has a vote. Safe on any loop. */
-    boolean wouldOverdraw(PartitionHeap.Account account, long bytes) {
-        boolean overdrawn = account.isOverdrawnAt(bytes);
-        if (overdrawn) {
+    @Override
+    public long spareBytes(boolean needed) {
+        return account.spareToCatchUp(needed);
+    }
+
+    @Override
+    public boolean reserveFor(byte[] snapshotStart, boolean needed) {
+        boolean fits = account.reserve(PartitionMachine.bytesNeededBy(snapshotStart), needed);
+        if (!fits) {
             heap.askForSpills(2 * REFUSAL_DELAY_MS);
         }
-        return overdrawn;
+        return fits;
+    }
+
+    @Override
+    public void release() {
+        account.release();
     }
 
     /** Tasks make way, as they do for readings that are sent. */

@@ -7,6 +7,7 @@ import io.surety.cluster.services.PartitionCalls;
 import io.surety.cluster.services.PartitionHeap;
 import io.surety.cluster.services.RefusalCalls;
 import io.surety.consensus.GroupSpec;
+import io.surety.consensus.MachineHeap;
 import io.surety.control.PartitionOrders;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
@@ -91,7 +92,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 services.control().joining().closedBefore());
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
-        this.arrival = new Arrival(links, services.partitionHeap(), loop, groupName, entry);
+        this.arrival = new Arrival(links, services.partitionHeap(), account, loop, groupName, entry);
         this.partition = new Partition(
                 links.platform(),
                 loop,
@@ -326,13 +327,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     }
 
     @Override
-    public boolean isFull() {
-        return account.isOverdrawnAt(account.held().bytes());
-    }
-
-    @Override
-    public boolean wouldBeFullWith(long heapBytes) {
-        return arrival.wouldOverdraw(account, heapBytes);
+    public MachineHeap heap() {
+        return arrival;
     }
 
     @Override

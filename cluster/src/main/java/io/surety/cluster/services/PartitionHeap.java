@@ -40,6 +40,9 @@ public final class PartitionHeap {
     /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
     private static final double FLOOR_SHARE = 0.1;
 
+    /** With every task evicted, a heap holds this share of its budget, which is 60 to 84% of it. */
+    private static final double BEARABLE_SHARE = 1.2;
+
     /** A partition's cached blocks may take one part in so many of what is free, so they shrink before readings are refused. */
     private static final int CACHE_PARTS = 16;
 
@@ -84,6 +87,7 @@ public final class PartitionHeap {
     private final ControlView control;
     private final HeapBudget budget;
     private final AtomicLong keyBytes = new AtomicLong();
+    private final AtomicLong reservedBytes = new AtomicLong();
     private final AtomicInteger accounts = new AtomicInteger();
     private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
     private final Map<String, Heard> spillRequests = new ConcurrentHashMap<>();
@@ -116,6 +120,7 @@ public final class PartitionHeap {
     /** One replica's account, used on its loop. */
     public final class Account {
         private final boolean derived;
+        private final AtomicLong reserved = new AtomicLong();
         private volatile Amount held = Amount.NONE;
 
         /** A derived stream takes nothing from what senders are sure of, in heap or in keys. */
@@ -126,6 +131,7 @@ public final class PartitionHeap {
 
         public void close() {
             hold(Amount.NONE);
+            release();
             accounts.decrementAndGet();
         }
 
@@ -139,15 +145,41 @@ public final class PartitionHeap {
             held = amount;
         }
 
-        /** Whether holding so much is past its floor, and past any allowance for the node's partitions. Safe on any loop. */
-        public boolean isOverdrawnAt(long bytes) {
-            long more = bytes - held.bytes;
-            long readings = budget.usedBytes(HeapBudget.Use.READINGS) + (derived ? 0 : more);
-            long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED) + (derived ? more : 0);
+        /**
+         * How much a replica that is catching up may grow: to its floor, or to the most that any leader would have been
+         * allowed for the node's partitions. One that its group needs may go on to what the heap can bear.
+         */
+        public long spareToCatchUp(boolean needed) {
+            long promised = reservedBytes.get() - reserved.get();
+            long readings = budget.usedBytes(HeapBudget.Use.READINGS);
+            long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED);
             long floors = (long) (FLOOR_SHARE * budget.limitBytes());
-            return bytes > floorBytes()
-                    && (Math.max(readings, derivedRows) > budget.mostForIngest() + floors
-                            || readings + derivedRows > budget.limitBytes() + floors);
+            long spare = needed
+                    ? (long) (BEARABLE_SHARE * budget.limitBytes()) - readings - derivedRows
+                    : floors
+                            + Math.min(
+                                    budget.mostForIngest() - (derived ? derivedRows : readings),
+                                    budget.limitBytes() - readings - derivedRows);
+            return Math.max(floorBytes() - held.bytes, spare - promised);
+        }
+
+        /** If it may catch up to so many bytes, keeps them from the others that are catching up. */
+        public boolean reserve(long bytes, boolean needed) {
+            long more = bytes - held.bytes;
+            // Replicas that are full together would otherwise each wait for the others to shrink.
+            boolean fits = more <= Math.max(0, spareToCatchUp(needed));
+            if (fits) {
+                setReserved(Math.max(reserved.get(), more));
+            }
+            return fits;
+        }
+
+        public void release() {
+            setReserved(0);
+        }
+
+        private void setReserved(long bytes) {
+            reservedBytes.addAndGet(bytes - reserved.getAndSet(bytes));
         }
 
         /** The most that the partition may hold now, given the nodes that it is on. */

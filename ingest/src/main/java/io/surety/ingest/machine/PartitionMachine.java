@@ -1,5 +1,6 @@
 package io.surety.ingest.machine;
 
+import io.surety.consensus.MachineHeap;
 import io.surety.consensus.ReplicatedMachine;
 import io.surety.ingest.PartitionListener;
 import io.surety.ingest.PartitionSpec;
@@ -42,6 +43,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private long unnamedByLast;
 
     private long unnamedByLastTwo;
+    private long keptSpillsThrough;
     private boolean stopped;
 
     public PartitionMachine(
@@ -134,14 +136,23 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     @Override
-    public boolean isFull() {
-        return listener.isFull();
+    public MachineHeap heap() {
+        return listener.heap();
+    }
+
+    /** The heap that the keys and open readings of a snapshot need, by its first bytes. */
+    public static long bytesNeededBy(byte[] snapshotStart) {
+        return SnapshotHead.read(new ByteReader(snapshotStart)).neededBytes();
     }
 
     @Override
-    public boolean wouldBeFull(byte[] snapshot) {
-        return listener.wouldBeFullWith(
-                SnapshotHead.read(new ByteReader(snapshot)).neededBytes());
+    public void keepFilesOf(byte[] snapshot) {
+        keptSpillsThrough = SnapshotHead.read(new ByteReader(snapshot)).spills().through();
+    }
+
+    /** The last spill on this node's disk that is known to be of the group's history. */
+    public long ownSpillsThrough() {
+        return Math.max(keptSpillsThrough, state.spills.needed().through());
     }
 
     public Allowances allowances() {

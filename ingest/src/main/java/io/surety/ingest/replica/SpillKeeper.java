@@ -43,7 +43,7 @@ final class SpillKeeper {
         }
         if (!cut) {
             // No replay will check what an earlier run left, and it may be of a history that was abandoned.
-            place.log().cutAfter(spills.needed().through());
+            place.log().cutAfter(machine.ownSpillsThrough());
             cut = true;
         }
         CompletableFuture<Boolean> secured = new CompletableFuture<>();

@@ -1,0 +1,201 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that come back with less heap than their partitions were sized for. */
+class SmallReturnTest {
+    @Test
+    void aReplicaThatComesBackWithLessHeapStaysWithinItsBudget() {
+        TightCluster tight = new TightCluster(3, 1L << 30, 1);
+        SimulatedCluster cluster = tight.homes.cluster;
+        cluster.machine(2).kill();
+        tight.homes.run(3);
+        tight.send("meters", 0, 0, 300_000);
+        cluster.machine(2).setHeapBytes(16 << 20);
+        cluster.restart(2);
+        tight.homes.run(10);
+        assertThat(cluster.gateway(2).heap().usedBytes())
+                .isLessThan(cluster.gateway(2).heap().limitBytes());
+    }
+
+    /** The longer backlog is past the leader's log, so it comes as a snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 1_200_000})
+    void itCatchesUpOnceTheBacklogHasClosed(int keys) {
+        TightCluster tight = new TightCluster(4, 1L << 30, 1);
+        SimulatedCluster cluster = tight.homes.cluster;
+        returnSmallAfter(tight, keys);
+        assertThat(cluster.status(2).reasons()).anyMatch(reason -> reason.contains("to fit this node's heap"));
+
+        tight.advance("meters", 7_200);
+        tight.run(30);
+        tight.advance("meters", 7_201);
+        tight.run(20);
+        assertThat(cluster.status(2).reasons()).isEmpty();
+    }
+
+    /** Its keys take more than a leader would have been allowed, and less than the heap bears. */
+    @Test
+    void itPassesItsBudgetIfItsPartitionNeedsIt() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnAfter(tight, 300_000, 36 << 20);
+        assertWaitsForHeap(tight, 2);
+
+        tight.homes.cluster.machine(1).kill();
+        tight.homes.run(10);
+        assertThat(tight.homes.cluster.status(2).reasons())
+                .noneMatch(reason -> reason.contains("to fit this node's heap"));
+        tight.advance("meters", 7_200);
+        tight.homes.run(30);
+        tight.advance("meters", 7_201);
+        tight.homes.run(5);
+        tight.send("meters", 7_201, 0, 10);
+    }
+
+    @Test
+    void itStaysWithinItsHeapIfItsPartitionNeedsIt() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnSmallAfter(tight, 600_000);
+
+        tight.homes.cluster.machine(1).kill();
+        tight.homes.run(10);
+        assertThat(tight.homes.cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
+        assertWaitsForHeap(tight, 2);
+        assertThat(tight.homes.status("vital").newest()).isGreaterThan(tight.homes.now() - 8);
+
+        tight.homes.cluster.restart(1);
+        tight.homes.run(10);
+        assertServesOnceKeysExpire(tight);
+    }
+
+    @Test
+    void itStaysWithinItsHeapIfItHadTheKeysBefore() {
+        TightCluster tight = new TightCluster(8, 1L << 30, 1);
+        tight.send("meters", 0, 0, 600_000);
+        callForSnapshots(tight, 1);
+
+        restartSmall(tight, 2);
+        assertServesOnceKeysExpire(tight);
+    }
+
+    /** Each snapshot would fit alone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void severalSnapshotsAreNotGivenTheSameRoom(boolean itsOwn) {
+        TightCluster tight = new TightCluster(9, 1L << 30, 8);
+        if (!itsOwn) {
+            tight.homes.cluster.machine(2).kill();
+            tight.homes.run(3);
+        }
+        tight.send("meters", 0, 0, 480_000);
+        callForSnapshots(tight, 40);
+
+        restartSmall(tight, 2);
+        assertServesOnceKeysExpire(tight);
+    }
+
+    /** One of them leads, if it can, and none may replace a snapshot that it has not loaded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ifAllComeBackSmallTheyWaitAndLoseNothing(boolean fromSnapshots) {
+        TightCluster tight = new TightCluster(10, 1L << 30, 1);
+        tight.send("meters", 0, 0, 600_000);
+        if (fromSnapshots) {
+            callForSnapshots(tight, 1);
+        }
+
+        restartSmall(tight, 0, 1, 2);
+        assertThat(tight.homes.status("vital").newest()).isGreaterThan(tight.homes.now() - 8);
+
+        tight.restartAll(1L << 30);
+        tight.addTask(
+                "total", "SELECT COUNT(*) AS n FROM " + TightCluster.hop("meters", 1) + " GROUP BY window_end", 0);
+        tight.homes.run(5);
+        tight.advance("meters", 5);
+        tight.homes.run(10);
+        assertThat(tight.rowsAt("total", 1).at("/0/0").asLong()).isEqualTo(600_000);
+    }
+
+    @Test
+    void whileItWaitsTheOthersSaveNewKeys() {
+        TightCluster tight = new TightCluster(6, 1L << 30, 1);
+        returnSmallAfter(tight, 300_000);
+
+        tight.send("meters", 1, 300_000, 20_000);
+        tight.run(5);
+    }
+
+    /** The ids of expired keys keep their places below one that is in use. */
+    @Test
+    void itTakesNoSnapshotWhoseFreeIdsDoNotFit() {
+        TightCluster tight = new TightCluster(7, 1L << 30, 1);
+        returnSmallAfter(tight, 340_000);
+
+        tight.advance("meters", 7_200);
+        tight.homes.simulation.runFor(200);
+        tight.send("meters", 7_201, 339_999, 1);
+        tight.run(30);
+        tight.advance("meters", 7_201);
+        tight.run(20);
+        assertThat(tight.homes.cluster.status(2).reasons())
+                .anyMatch(reason -> reason.contains("to fit this node's heap"));
+    }
+
+    private static void callForSnapshots(TightCluster tight, int keysAnEntry) {
+        for (long entry = 0; entry < 5_300; entry++) {
+            tight.send("meters", 1, entry * keysAnEntry, keysAnEntry);
+        }
+        tight.homes.run(20);
+    }
+
+    private static void restartSmall(TightCluster tight, int... nodes) {
+        SimulatedCluster cluster = tight.homes.cluster;
+        for (int node : nodes) {
+            cluster.machine(node).kill();
+            cluster.machine(node).setHeapBytes(16 << 20);
+            cluster.restart(node);
+        }
+        tight.homes.run(15);
+        for (int node : nodes) {
+            assertThat(cluster.gateway(node).heap().usedBytes()).isLessThan(16 << 20);
+            assertWaitsForHeap(tight, node);
+        }
+    }
+
+    private static void assertWaitsForHeap(TightCluster tight, int node) {
+        assertThat(tight.homes.cluster.status(node).reasons())
+                .anyMatch(reason -> reason.contains("to fit this node's heap"));
+    }
+
+    private static void assertServesOnceKeysExpire(TightCluster tight) {
+        tight.advance("meters", 7_200);
+        tight.homes.run(30);
+        tight.advance("meters", 7_201);
+        tight.homes.run(20);
+        assertThat(tight.homes.cluster.status(2).reasons()).isEmpty();
+    }
+
+    /** No spill takes keys off the heap. */
+    private static void returnSmallAfter(TightCluster tight, int keys) {
+        returnAfter(tight, keys, 16 << 20);
+    }
+
+    private static void returnAfter(TightCluster tight, int keys, long heapBytes) {
+        SimulatedCluster cluster = tight.homes.cluster;
+        cluster.machine(2).kill();
+        tight.homes.run(3);
+        tight.send("meters", 0, 0, keys);
+        tight.homes.run(20);
+        cluster.machine(2).setHeapBytes(heapBytes);
+        cluster.restart(2);
+        for (int second = 0; second < 15; second++) {
+            tight.homes.run(1);
+            assertThat(cluster.gateway(2).heap().usedBytes())
+                    .isLessThan(cluster.gateway(2).heap().limitBytes());
+        }
+    }
+}
