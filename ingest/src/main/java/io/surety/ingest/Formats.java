@@ -20,6 +20,9 @@ public final class Formats {
     /** The first in which the next slide to close early stays open for a new home. */
     public static final int NEWCOMERS_NEXT_SLIDE = 7;
 
+    /** The first with {@code KeyLeases}. */
+    public static final int KEY_LEASES = 7;
+
     /** The first in which slides that are not held go to disk too, and the oldest have their {@code Headway}. */
     public static final int ANY_SPILLS = 6;
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
+import io.surety.ingest.log.SentBatch;
 import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.machine.Ruling;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
@@ -15,7 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** 0.3.0 committed imports without counting their keys, so a log may hold any. */
 class ImportedKeysTest implements PartitionListener {
@@ -45,24 +48,74 @@ class ImportedKeysTest implements PartitionListener {
         assertThat(plugsIn(machine, FULL_AT + 2)).isEqualTo(plugsOf(FULL_AT + 2));
     }
 
-    /** Senders fill a child's own slides, while its parent's last one has more keys than the ids that they must leave. */
-    @Test
-    @ExpectedToFail(
-            value = "a child keeps only 194,303 ids for its parent's keys",
-            withExceptions = AssertionError.class)
-    void aFullChildStillImportsItsParentsLastSlides() {
-        SlideLog blocks = SlideLog.open(host.disk(), "blocks", host.loop());
-        PartitionMachine child = new PartitionMachine(
-                new PartitionSpec(PLUGS, 0, HashRange.ALL, 0, 0, true), () -> blocks, TestSpills::unwanted, this, 1);
-        for (long slide = 3; slide < 3 + FULL_AT; slide++) {
-            ReadingBatch sent = batchOf(slide);
-            for (int row = 0; row < ROWS; row++) {
-                var _ = child.store().noteKey(sent, row);
-            }
+    /** Senders give a child and its parent all the keys that they take, in either order, with more to come from the parent than senders must leave ids for. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullChildStillImportsItsParentsLastSlides(boolean parentGoesOn) {
+        PartitionMachine parent = machine(false);
+        PartitionMachine child = machine(true);
+        var _ = run(parent, new Command.Fence(1));
+        var _ = run(child, new Command.Inherit(1));
+        int atParent = send(parent, 1, 0) + send(parent, 1, 1);
+        int atChild = 0;
+        for (int fleet = 10; fleet < 10 + FULL_AT - (parentGoesOn ? 3 : 0); fleet++) {
+            atChild += send(child, 2, fleet);
+            Object lease = run(
+                    parent, new Command.GrantKeys(HashRange.ALL, child.leases().wanted()));
+            var _ = run(child, new Command.TakeKeys((Integer) lease));
         }
-        importNewKeys(child, 1, 0);
-        importNewKeys(child, 2, 0);
-        assertThat(child.store().closedThrough()).isEqualTo(2);
+        parent.restore(parent.state());
+        child.restore(child.state());
+        for (int fleet = 2; fleet < 6; fleet++) {
+            atParent += send(parent, 1, fleet);
+            atChild += send(child, 2, 100 + fleet);
+        }
+        assertThat(atParent + atChild).isEqualTo(HashKeyTable.MAX_IDS);
+
+        var _ = run(parent, new Command.Sync(), 6_500);
+        Extract last = Extract.of(parent.store(), HashRange.ALL, 0, 0, 1, Integer.MAX_VALUE);
+        var _ = run(child, new Command.Import(last), 6_500);
+        assertThat(child.store().closedThrough()).isEqualTo(1);
+        assertThat(plugsIn(child, 1)).hasSize(atParent).isEqualTo(plugsIn(parent, 1));
+    }
+
+    @Test
+    void aLeaseCostsNeitherASiblingNorTheParentsOtherKeysAnything() {
+        PartitionMachine parent = machine(false);
+        HashRange lower = HashRange.ALL.part(0, 2);
+        HashRange upper = HashRange.ALL.part(1, 2);
+        boolean inLower = lower.contains(batchOf(1).hashOf(0));
+        var _ = run(parent, new Command.Fence(1));
+        assertThat(send(parent, 1, 0)).isEqualTo(ROWS);
+
+        assertThat(run(parent, new Command.GrantKeys(inLower ? upper : lower, Integer.MAX_VALUE)))
+                .isEqualTo(HashKeyTable.MAX_IDS);
+        assertThat(send(parent, 1, 1)).isEqualTo(ROWS);
+        assertThat(run(parent, new Command.GrantKeys(inLower ? lower : upper, Integer.MAX_VALUE)))
+                .isEqualTo(HashKeyTable.MAX_IDS - 2 * ROWS);
+    }
+
+    private PartitionMachine machine(boolean child) {
+        SlideLog blocks = SlideLog.open(host.disk(), child ? "child" : "parent", host.loop());
+        return new PartitionMachine(
+                new PartitionSpec(PLUGS, 0, HashRange.ALL, 0, 0, child), () -> blocks, TestSpills::unwanted, this, 1);
+    }
+
+    /** Sends a reading of each key of a fleet, and returns how many are saved. */
+    private static int send(PartitionMachine machine, long slide, int fleet) {
+        ReadingBatch batch = batchOf(fleet);
+        Arrays.fill(batch.longs(0), slide * 1000 - 1);
+        Ruling.Judged ruling = (Ruling.Judged)
+                run(machine, machine.ingestOf(new SentBatch(PLUGS).load(batch.encode()), Stamp.NOW, 5_000, 0));
+        return ROWS - ruling.rows().length;
+    }
+
+    private static Object run(PartitionMachine machine, Command command) {
+        return run(machine, command, 5_000);
+    }
+
+    private static Object run(PartitionMachine machine, Command command, long clockMs) {
+        return run(machine, command, clockMs, 0);
     }
 
     private static long[] plugsOf(long slide) {
@@ -90,19 +143,23 @@ class ImportedKeysTest implements PartitionListener {
     private static void importNewKeys(PartitionMachine machine, long slide, long floor) {
         Command take = new Command.Import(
                 new Extract(slide - 1, 0, slide, false, List.of(batchOf(slide).encode())));
-        var _ = machine.apply(
-                0,
-                new Entry(
-                                Formats.VERSION,
-                                List.of(),
-                                false,
-                                Room.MOST,
-                                List.of(take),
-                                86_400_000,
-                                floor,
-                                Long.MAX_VALUE,
-                                List.of())
-                        .encode(0));
+        var _ = run(machine, take, 86_400_000, floor);
+    }
+
+    private static Object run(PartitionMachine machine, Command command, long clockMs, long floor) {
+        Entry entry = new Entry(
+                Formats.VERSION,
+                List.of(),
+                false,
+                Room.MOST,
+                List.of(command),
+                clockMs,
+                floor,
+                Long.MAX_VALUE,
+                List.of());
+        return ((PartitionMachine.Results) machine.apply(0, entry.encode(0)))
+                .byCommand()
+                .getFirst();
     }
 
     @Override

@@ -30,6 +30,27 @@ class TightChangesTest {
         assertThat(partitionsOfMeters(tight)).isEqualTo(16);
     }
 
+    /** Each child gets more new keys than it may take without asking its parent. */
+    @Test
+    void childrenTakeANewFleetWhileTheirParentsSecondsAreOpen() {
+        TightCluster tight = new TightCluster(3, 1L << 30, 1);
+        tight.addTask(
+                "total", "SELECT COUNT(*) AS n FROM " + TightCluster.hop("meters", 60) + " GROUP BY window_end", 0);
+        tight.send("meters", 0, 0, 1_000);
+        tight.setPartitions(2);
+        tight.run(20);
+        assertThat(partitionsOfMeters(tight)).isEqualTo(2);
+
+        for (long first = 1_000; first < 601_000; first += 20_000) {
+            tight.send("meters", 9, first, 20_000);
+            tight.homes.simulation.runFor(50);
+        }
+        tight.send("meters", 0, 601_000, 1_000);
+        tight.advance("meters", 12);
+        tight.run(10);
+        assertThat(tight.rowsAt("total", 10).at("/0/0").asLong()).isEqualTo(602_000);
+    }
+
     @Test
     void aJoinToAnUnstartedTableKeepsOnlyAWindowOfALiveStream() {
         Homes homes =

@@ -14,9 +14,11 @@ import io.surety.dataflow.load.PartLoop;
 import io.surety.ingest.Extract;
 import io.surety.ingest.RefusedRows;
 import io.surety.ingest.hold.EarlySlide;
+import io.surety.ingest.log.Command;
 import io.surety.ingest.replica.Partition;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
+import io.surety.mesh.Method;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +32,7 @@ import java.util.function.Supplier;
 final class Handover {
     private static final long POLL_MS = 25;
     private static final long EARLY_POLL_MS = 100;
+    private static final long SHORT_LEASE_POLL_MS = 1_000;
     private static final long PARENT_PATIENCE_MS = 1_000;
 
     /** A split's children are all made at once, and a first step runs cold code, so they take turns to begin. */
@@ -46,6 +49,7 @@ final class Handover {
         IMPORT,
         IMPORT_EARLY,
         INHERIT,
+        LEASE,
         REPORT
     }
 
@@ -136,6 +140,7 @@ final class Handover {
     private void work() {
         if (!stopped && partition.group().leads()) {
             run(Step.INHERIT, mustInherit(), this::inherit);
+            run(Step.LEASE, partition.wantedKeys() > 0, this::leaseKeys);
             run(Step.IMPORT, mustImport() && (!entry.pending() || nowMs() >= firstImportAtMs), this::importNext);
             partition.nextEarlyImport().ifPresent(slide -> run(Step.IMPORT_EARLY, true, () -> importEarly(slide)));
             run(
@@ -174,14 +179,25 @@ final class Handover {
         long fence = entry.after();
         return Async.then(
                         loop,
-                        parentsRefusals(),
+                        askParent(RefusalCalls.PAST_FENCE, true, RefusedRows.NONE),
                         rows -> rows.digests().isEmpty()
                                 ? CompletableFuture.completedFuture(true)
                                 : partition.remember(rows).thenApply(_ -> true))
                 .thenCompose(_ -> partition.inherit(fence));
     }
 
-    private CompletableFuture<RefusedRows> parentsRefusals() {
+    private CompletableFuture<?> leaseKeys() {
+        int wanted = partition.wantedKeys();
+        return Async.then(
+                loop,
+                askParent(PartitionCalls.GRANT_KEYS, new Command.GrantKeys(entry.keys(), wanted), wanted),
+                lease -> Async.then(
+                        loop,
+                        partition.takeKeys(lease),
+                        _ -> Async.delay(loop, lease < wanted ? SHORT_LEASE_POLL_MS : 0)));
+    }
+
+    private <Q, A> CompletableFuture<A> askParent(Method<Q, A> method, Q request, A ifItIsGone) {
         int parent = Objects.requireNonNull(entry.parent()).number();
         return services.control().map().stream(streamId)
                 .flatMap(stream -> stream.partition(parent)
@@ -191,10 +207,10 @@ final class Handover {
                                         stream.groupOf(parent),
                                         known.placement().replicas(),
                                         PARENT_PATIENCE_MS,
-                                        RefusalCalls.PAST_FENCE,
-                                        true)
+                                        method,
+                                        request)
                                 .thenApply(reply -> reply.value())))
-                .orElseGet(() -> CompletableFuture.completedFuture(RefusedRows.NONE));
+                .orElseGet(() -> CompletableFuture.completedFuture(ifItIsGone));
     }
 
     private CompletableFuture<?> importNext() {

@@ -142,6 +142,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         office.serve(RefusalCalls.FORGET, rows -> partition.forgetRefusals(rows).thenApply(_ -> true));
         office.serve(RefusalCalls.PAST_FENCE, _ -> partition.refusedPastFence());
         office.serve(PartitionCalls.LEND, capture::lend);
+        office.serve(PartitionCalls.GRANT_KEYS, partition::grantKeys);
         office.serve(PartitionCalls.ROLL, partition::answer);
         office.serve(PartitionOrders.SYNC, this::sync);
     }

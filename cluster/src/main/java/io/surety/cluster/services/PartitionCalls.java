@@ -6,6 +6,7 @@ import io.surety.ingest.Receipt;
 import io.surety.ingest.Stamp;
 import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.hold.RollCall;
+import io.surety.ingest.log.Command;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.operators.Globals;
@@ -126,6 +127,13 @@ public final class PartitionCalls {
 
     public static final Method<byte[], byte[]> LEND =
             new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
+
+    /** A child asks its parent's leader. */
+    public static final Method<Command.GrantKeys, Integer> GRANT_KEYS = new Method<>(
+            "partition.grant-keys",
+            Network.Lane.URGENT,
+            new Codec<>((out, request) -> request.writeFields(out), Command.GrantKeys::read),
+            new Codec<>((out, lease) -> out.putVarint(lease), in -> in.getCount(Integer.MAX_VALUE)));
 
     public static final Method<RollCall, RollCall.Answer> ROLL = new Method<>(
             "roll",

@@ -94,7 +94,7 @@ final class RulingReader {
             case SENT_BACK ->
                 IntStream.range(first, end).map(this::requestRowOf).forEach(receipt::sendBack);
             case DEFERRED -> IntStream.range(first, end).forEach(deferred::add);
-            case NO_ROOM -> throw new IllegalStateException("rows with no room have no verdict");
+            case NO_ROOM, NO_LEASE -> throw new IllegalStateException("rows with no room have no verdict");
         }
     }
 

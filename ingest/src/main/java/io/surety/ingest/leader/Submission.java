@@ -218,6 +218,10 @@ final class Submission {
                                     ? "holds as much of the table as the heap allows; delete rows, wait for replaced ones to be forgotten, or give the nodes more memory"
                                     : "holds as many keys, or readings of open seconds, as the heap allows;"
                                             + " wait for seconds to close, or give the nodes more memory");
+                } else if (judged.findings().contains(Finding.NO_LEASE)) {
+                    fail(
+                            ErrorCode.OVERLOADED,
+                            "is part of a split, and can take no more new keys just now; if this lasts, let the seconds before the split close");
                 } else if (judged.rows().length == 0) {
                     goOnWith(List.of());
                 } else {

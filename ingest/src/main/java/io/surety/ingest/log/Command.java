@@ -7,6 +7,7 @@ import io.surety.ingest.Stamp;
 import io.surety.ingest.format5.Sequel;
 import io.surety.ingest.hold.EarlySlide;
 import io.surety.ingest.hold.PackedLists;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -42,6 +43,8 @@ public sealed interface Command {
             case Settle.TAG -> new Settle(PackedLists.read(in), in.getSigned());
             case Remember.TAG -> new Remember(RefusedRows.read(in));
             case Forget.TAG -> new Forget(RefusedRows.read(in));
+            case GrantKeys.TAG -> GrantKeys.read(in);
+            case TakeKeys.TAG -> new TakeKeys(in.getCount(Integer.MAX_VALUE));
             case Witness.TAG -> new Witness(Formats.readList(in, Outcome::read));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
@@ -196,6 +199,34 @@ public sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putSigned(parentFence);
+        }
+    }
+
+    /** Lets a child's senders add up to so many keys in all, at the cost of its parent's. Yields how many they may. */
+    record GrantKeys(HashRange keys, int wanted) implements Command {
+        static final int TAG = 22;
+
+        public static GrantKeys read(ByteReader in) {
+            return new GrantKeys(HashRange.read(in), in.getCount(Integer.MAX_VALUE));
+        }
+
+        public void writeFields(ByteWriter out) {
+            keys.write(out).putVarint(wanted);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            writeFields(out.putByte(TAG));
+        }
+    }
+
+    /** Takes in what the parent has granted. */
+    record TakeKeys(int lease) implements Command {
+        static final int TAG = 23;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putVarint(lease);
         }
     }
 

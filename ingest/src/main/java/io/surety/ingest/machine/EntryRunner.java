@@ -145,6 +145,10 @@ final class EntryRunner {
                 tenure.inherit(parentFence);
                 cutoffs.refusals().inherit(endMs);
             }
+            case Command.GrantKeys grant -> {
+                return state.leases.grant(grant.keys(), grant.wanted());
+            }
+            case Command.TakeKeys(int lease) -> state.leases.take(lease);
             case Command.Answer answer -> oldHolds().hearOfParentsSilence(answer.silentThrough());
             case Command.Foresee foresee -> oldHolds().foresee(foresee.sequel(), foresee.askedAtMs(), endMs);
             case Command.Recount recount -> holds.takeIn(recount);

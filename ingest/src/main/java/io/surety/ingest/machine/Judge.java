@@ -70,6 +70,7 @@ final class Judge {
     private final Spills spills;
     private final Allowances allowances;
     private final Tenure tenure;
+    private final KeyLeases leases;
     private final Cutoffs cutoffs;
     private final Holds holds;
     private final EarlyCloses early;
@@ -114,6 +115,7 @@ final class Judge {
             Spills spills,
             Allowances allowances,
             Tenure tenure,
+            KeyLeases leases,
             Cutoffs cutoffs,
             Holds holds,
             EarlyCloses early,
@@ -126,6 +128,7 @@ final class Judge {
         this.holds = holds;
         this.early = early;
         this.tenure = tenure;
+        this.leases = leases;
         this.spec = spec;
         this.store = store;
         this.spills = spills;
@@ -313,11 +316,18 @@ final class Judge {
         if (full && !mayExceed) {
             return Finding.NO_ROOM;
         }
+        boolean needsLease = knownId == HashKeyTable.ABSENT && version >= Formats.KEY_LEASES;
+        if (needsLease && keys.size() < HashKeyTable.MAX_KEYS && !leases.allow(batch, row)) {
+            return Finding.NO_LEASE;
+        }
         int id = knownId != HashKeyTable.ABSENT
                 ? knownId
                 : keys.add(batch, row, store.floor(), (mayExceed ? Room.MOST : occupancy.room()).keys());
         if (id == HashKeyTable.ABSENT) {
             return keys.size() >= HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
+        }
+        if (needsLease) {
+            leases.noteAdded(batch, row);
         }
         if (table != null
                 && mayExceed

@@ -159,6 +159,10 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return state.allowances;
     }
 
+    public KeyLeases leases() {
+        return state.leases;
+    }
+
     public Tenure tenure() {
         return state.tenure;
     }

@@ -17,6 +17,7 @@ final class PartitionState {
     final BlockStore store;
     final Spills spills;
     final Tenure tenure;
+    final KeyLeases leases;
     final Cutoffs cutoffs;
     final Holds holds;
     final EarlyCloses early;
@@ -35,13 +36,15 @@ final class PartitionState {
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
         spills = new Spills(store, spillLog);
         tenure = new Tenure(spec);
+        leases = new KeyLeases(store, tenure);
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs, tenure);
         early = new EarlyCloses(store, spills, tenure::through);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         table = spec.schema().ofTable() ? new TableHistory(spec.schema()) : null;
         occupancy = new Occupancy(store, spills, allowances, cutoffs, table);
-        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, early, loans, occupancy, table);
+        judge = new Judge(
+                spec, store, spills, allowances, tenure, leases, cutoffs, holds, early, loans, occupancy, table);
         spiller = new Spiller(store, spills, occupancy, judge);
         agreement = new Agreement(store);
         closes = new Closes(store, spills, holds, cutoffs, allowances, judge);
@@ -81,6 +84,7 @@ final class PartitionState {
                 .write(out)
                 .putSigned(clockMs);
         tenure.write(out);
+        leases.write(out);
         allowances.write(out);
         cutoffs.write(out);
         holds.write(out);
@@ -98,6 +102,7 @@ final class PartitionState {
         int version = head.version();
         clockMs = in.getSigned();
         tenure.restore(in);
+        leases.restore(in, version);
         allowances.restore(in, version);
         cutoffs.restore(in, version, allowances.terms(), clockMs);
         holds.restore(in, version, head.closedThrough());

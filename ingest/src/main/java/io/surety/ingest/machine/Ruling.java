@@ -23,6 +23,8 @@ public sealed interface Ruling {
         DEFERRED,
         /** No verdict: the open slides are full. */
         NO_ROOM,
+        /** No verdict: its key is new, and the other side of a split may need the id. */
+        NO_LEASE,
         BAD_VALUE,
         WRONG_PARTITION,
         TOO_MANY_KEYS

@@ -183,6 +183,20 @@ public final class Partition {
         return commit(new Command.Inherit(parentFence));
     }
 
+    /** How many new keys a child should ask its parent for, or 0 if it has enough. */
+    public int wantedKeys() {
+        return machine.leases().wanted();
+    }
+
+    /** Completes with what the child may {@link #takeKeys take}. */
+    public CompletableFuture<Integer> grantKeys(Command.GrantKeys request) {
+        return commit(request).thenApply(Integer.class::cast);
+    }
+
+    public CompletableFuture<?> takeKeys(int lease) {
+        return commit(new Command.TakeKeys(lease));
+    }
+
     /** Answers another partition's {@link PartitionContext#callRoll}. */
     public CompletableFuture<RollCall.Answer> answer(RollCall call) {
         return withClock((reply, clockMs) -> new Inquiry(loop, context, machine, new Rolls(context, machine))
