@@ -155,6 +155,8 @@ public final class StateEstimate {
             double whole = groups.indexedMeasures() * readings * GroupEstimate.INDEX_BYTES_PER_READING;
             lines.add("  an index of the values near its threshold: " + size(whole * GroupEstimate.INDEXED_SHARE)
                     + " of disk, and up to " + size(whole) + " if that moves far");
+            lines.add("    once its window is full: " + size(groups.indexHeapBytes(readings)) + " of heap, and "
+                    + size(groups.indexHeapBytesPerPartition()) + " for each busy partition");
         }
         long quantiles = groups.quantileMeasures();
         long distinct = groups.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;

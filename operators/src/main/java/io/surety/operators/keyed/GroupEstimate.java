@@ -38,6 +38,12 @@ public record GroupEstimate(
     /** Of the readings, while a threshold moves little. */
     public static final double INDEXED_SHARE = 1 / 8.0;
 
+    /** Its runs' directories and cursors. This and the next are measured: see journal/the-heap-of-an-index.md. */
+    private static final double INDEX_HEAP_PER_READING = 0.0125;
+
+    /** The run that is being gathered, room to sort it, and a sample of each period. */
+    private static final double INDEX_HEAP_PER_PARTITION = 3.6e6;
+
     private static final int RUNG_BYTES = 160;
     private static final int INDEX_BYTES = 32;
     private static final int TREE_ENTRY_BYTES = 48;
@@ -82,6 +88,15 @@ public record GroupEstimate(
                 quantiles,
                 measures(window, WindowAggregate.Kind.COUNT_DISTINCT),
                 measures(window, WindowAggregate.Kind.QUANTILE_EXCEEDS));
+    }
+
+    /** What the indexes of a full window of so many readings take, on top of {@link #indexHeapBytesPerPartition}. */
+    public double indexHeapBytes(double readings) {
+        return indexedMeasures * readings * INDEX_HEAP_PER_READING;
+    }
+
+    public double indexHeapBytesPerPartition() {
+        return indexedMeasures * INDEX_HEAP_PER_PARTITION;
     }
 
     private static long measures(WindowAggregation window, WindowAggregate.Kind kind) {

@@ -81,6 +81,45 @@ class HeapChargeTest {
     }
 
     @Test
+    void thePlanForetellsTheIndexOfAFullWindow() {
+        int seconds = 1_200;
+        String hop = HOP.replace("'10' SECOND", "'" + seconds + "' SECOND(4)");
+        QueryPlan plan = Reading.plan(
+                ("WITH d AS (SELECT window_end, site, rack, device, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site, rack, device),"
+                                + " f AS (SELECT window_end, MEDIAN(load) AS fleet FROM HOP GROUP BY window_end)"
+                                + " SELECT site, COUNT(*) FILTER (WHERE m > fleet) AS above FROM d JOIN f USING (window_end) GROUP BY window_end, site")
+                        .replace("HOP", hop));
+        BlockStore blocks = new BlockStore(Reading.SCHEMA, () -> log, 0, 1);
+        blocks.setPlacing(true);
+        KeyedOperators operators = operators(plan, blocks);
+        ReadingBatch batch = new ReadingBatch(Reading.SCHEMA, KEYS);
+        for (int key = 0; key < KEYS; key++) {
+            int row = batch.addRow();
+            batch.strings(1)[row] = "site " + key / 40;
+            batch.longs(3)[row] = key;
+        }
+        GroupEstimate estimate = GroupEstimate.of(plan, 0, Reading.SCHEMA);
+        for (long slide = 1; slide <= seconds; slide++) {
+            for (int row = 0; row < KEYS; row++) {
+                batch.longs(0)[row] = slide * 1000 - 1000;
+                batch.longs(4)[row] = row / 16 + random.nextInt(4);
+            }
+            blocks.addAll(batch);
+            blocks.closeThrough(slide);
+            long threshold = KEYS / 32 + slide % 3;
+            byte[] globals =
+                    new Globals(plan.globals().stream().map(_ -> threshold).toList(), 0, 0, null).encode();
+            Span input = new Span(slide - 1, slide, List.of(new Span.Item(slide, globals)));
+            while (operators.advance(input).through() < slide) {}
+        }
+        double foretold = KEYS * estimate.bytesPerGroup()
+                + KEYS / 40.0 * estimate.bytesPerOuterGroup()
+                + estimate.indexHeapBytes((double) KEYS * seconds)
+                + estimate.indexHeapBytesPerPartition();
+        assertThat(foretold / operators.heapBytes()).isBetween(0.9, 1.5);
+    }
+
+    @Test
     void keyedOperatorsAskBeforeTheyMakeRoomForManyGroups() {
         QueryPlan plan = Reading.plan("SELECT site, rack, device, MEDIAN(load) AS m FROM " + HOP
                 + " GROUP BY window_end, site, rack, device");
