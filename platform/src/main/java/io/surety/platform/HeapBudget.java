@@ -32,6 +32,9 @@ public final class HeapBudget {
 
     private static final long UNCHARGED_BYTES = 64 << 20;
 
+    /** An idle node's own objects, and the few regions without which the collector cannot work. */
+    private static final long LEAST_UNCHARGED_BYTES = 56 << 20;
+
     /** What the heap is held for. */
     public enum Use {
         /** Partitions' keys, open seconds and cached blocks. */
@@ -56,6 +59,7 @@ public final class HeapBudget {
     }
 
     private final long limitBytes;
+    private final long bearableBytes;
     private final AtomicLongArray used = new AtomicLongArray(Use.values().length);
     private final Set<Claim> claims = new LinkedHashSet<>();
     private volatile long evictedBytes;
@@ -65,10 +69,16 @@ public final class HeapBudget {
     /** The rest of the heap is for garbage, for the unused ends of the collector's regions, and for what does not grow. */
     public HeapBudget(long heapBytes) {
         limitBytes = Math.max(heapBytes / 2, heapBytes / 10 * 7 - UNCHARGED_BYTES);
+        bearableBytes = Math.max(share(ADMITS), (heapBytes - LEAST_UNCHARGED_BYTES) / 10 * 8);
     }
 
     public long limitBytes() {
         return limitBytes;
+    }
+
+    /** What the heap can hold once every claim has made way, with next to no room for garbage. */
+    public long bearableBytes() {
+        return bearableBytes;
     }
 
     public long usedBytes(Use use) {

@@ -40,9 +40,6 @@ public final class PartitionHeap {
     /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
     private static final double FLOOR_SHARE = 0.1;
 
-    /** With every task evicted, a heap holds this share of its budget, which is 60 to 84% of it. */
-    private static final double BEARABLE_SHARE = 1.2;
-
     /** A partition's cached blocks may take one part in so many of what is free, so they shrink before readings are refused. */
     private static final int CACHE_PARTS = 16;
 
@@ -154,12 +151,11 @@ public final class PartitionHeap {
             long readings = budget.usedBytes(HeapBudget.Use.READINGS);
             long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED);
             long floors = (long) (FLOOR_SHARE * budget.limitBytes());
-            long spare = needed
-                    ? (long) (BEARABLE_SHARE * budget.limitBytes()) - readings - derivedRows
-                    : floors
-                            + Math.min(
-                                    budget.mostForIngest() - (derived ? derivedRows : readings),
-                                    budget.limitBytes() - readings - derivedRows);
+            long allowed = floors
+                    + Math.min(
+                            budget.mostForIngest() - (derived ? derivedRows : readings),
+                            budget.limitBytes() - readings - derivedRows);
+            long spare = needed ? Math.max(allowed, budget.bearableBytes() - readings - derivedRows) : allowed;
             return Math.max(floorBytes() - held.bytes, spare - promised);
         }
 
