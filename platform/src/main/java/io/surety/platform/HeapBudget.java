@@ -33,7 +33,7 @@ public final class HeapBudget {
     private static final long UNCHARGED_BYTES = 64 << 20;
 
     /** An idle node's own objects, and the few regions without which the collector cannot work. */
-    private static final long LEAST_UNCHARGED_BYTES = 56 << 20;
+    private static final long LEAST_UNCHARGED_BYTES = 40 << 20;
 
     /** What the heap is held for. */
     public enum Use {
@@ -69,7 +69,7 @@ public final class HeapBudget {
     /** The rest of the heap is for garbage, for the unused ends of the collector's regions, and for what does not grow. */
     public HeapBudget(long heapBytes) {
         limitBytes = Math.max(heapBytes / 2, heapBytes / 10 * 7 - UNCHARGED_BYTES);
-        bearableBytes = Math.max(share(ADMITS), (heapBytes - LEAST_UNCHARGED_BYTES) / 10 * 8);
+        bearableBytes = Math.max(share(1 + PASSING), (heapBytes - LEAST_UNCHARGED_BYTES) / 100 * 95);
     }
 
     public long limitBytes() {

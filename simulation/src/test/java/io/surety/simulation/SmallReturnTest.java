@@ -41,7 +41,7 @@ class SmallReturnTest {
     /** Its keys take more than a leader would have been allowed, and less than the heap bears. */
     @Test
     void itPassesItsBudgetIfItsPartitionNeedsIt() {
-        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        TightCluster tight = new TightCluster(5, 1L << 30, 4);
         returnAfter(tight, 300_000, 36 << 20);
         assertWaitsForHeap(tight, 2);
 

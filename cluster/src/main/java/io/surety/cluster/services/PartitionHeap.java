@@ -46,6 +46,11 @@ public final class PartitionHeap {
     /** About how often the readings that a child imports are on one node's heap at once, from its parent to its log. */
     private static final int IMPORT_COPIES = 8;
 
+    /** A partition of this size has no array that takes a region to itself. */
+    private static final long SMALL_ARRAYS_BYTES = 8 << 20;
+
+    private static final long MOST_UNUSED_BYTES = 16 << 20;
+
     private static final long TICK_MS = 250;
 
     /** What readings held at their peak is forgotten by half in about three minutes. */
@@ -84,6 +89,10 @@ public final class PartitionHeap {
     private final ControlView control;
     private final HeapBudget budget;
     private final AtomicLong keyBytes = new AtomicLong();
+
+    /** What all partitions hold, {@link #withUnusedEnds}. */
+    private final AtomicLong spreadBytes = new AtomicLong();
+
     private final AtomicLong reservedBytes = new AtomicLong();
     private final AtomicInteger accounts = new AtomicInteger();
     private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
@@ -139,6 +148,7 @@ public final class PartitionHeap {
         public void hold(Amount amount) {
             budget.charge(derived ? HeapBudget.Use.DERIVED : HeapBudget.Use.READINGS, amount.bytes - held.bytes);
             keyBytes.addAndGet(derived ? 0 : amount.keyBytes - held.keyBytes);
+            spreadBytes.addAndGet(withUnusedEnds(amount.bytes) - withUnusedEnds(held.bytes));
             held = amount;
         }
 
@@ -150,22 +160,23 @@ public final class PartitionHeap {
             long promised = reservedBytes.get() - reserved.get();
             long readings = budget.usedBytes(HeapBudget.Use.READINGS);
             long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED);
-            long floors = (long) (FLOOR_SHARE * budget.limitBytes());
-            long allowed = floors
+            long allowed = (long) (FLOOR_SHARE * budget.limitBytes())
+                    - promised
                     + Math.min(
                             budget.mostForIngest() - (derived ? derivedRows : readings),
                             budget.limitBytes() - readings - derivedRows);
-            long spare = needed ? Math.max(allowed, budget.bearableBytes() - readings - derivedRows) : allowed;
-            return Math.max(floorBytes() - held.bytes, spare - promised);
+            long own = held.bytes;
+            long others = spreadBytes.get() - withUnusedEnds(own) + promised;
+            long borne = withoutUnusedEnds(budget.bearableBytes() - others) - own;
+            return Math.max(floorBytes() - own, needed ? borne : Math.min(allowed, borne));
         }
 
         /** If it may catch up to so many bytes, keeps them from the others that are catching up. */
         public boolean reserve(long bytes, boolean needed) {
-            long more = bytes - held.bytes;
             // Replicas that are full together would otherwise each wait for the others to shrink.
-            boolean fits = more <= Math.max(0, spareToCatchUp(needed));
+            boolean fits = bytes - held.bytes <= Math.max(0, spareToCatchUp(needed));
             if (fits) {
-                setReserved(Math.max(reserved.get(), more));
+                setReserved(Math.max(reserved.get(), withUnusedEnds(bytes) - withUnusedEnds(held.bytes)));
             }
             return fits;
         }
@@ -231,6 +242,17 @@ public final class PartitionHeap {
                     .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
                     .atLeast(spare.floorBytes);
         }
+    }
+
+    /** An array of over 2 MiB takes whole regions of 4 MiB, and a partition's keys are in a handful of arrays. */
+    private static long withUnusedEnds(long bytes) {
+        return bytes + Math.clamp(bytes - SMALL_ARRAYS_BYTES, 0, Math.min(bytes / 2, MOST_UNUSED_BYTES));
+    }
+
+    private static long withoutUnusedEnds(long bytes) {
+        return bytes <= SMALL_ARRAYS_BYTES
+                ? bytes
+                : Math.max((bytes + SMALL_ARRAYS_BYTES) / 2, Math.max(bytes / 3 * 2, bytes - MOST_UNUSED_BYTES));
     }
 
     /** What one partition's cached blocks may take now. */
