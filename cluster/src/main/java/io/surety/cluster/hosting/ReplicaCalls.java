@@ -86,6 +86,13 @@ final class ReplicaCalls {
                         PartitionHost.class,
                         host -> host.share(request)));
         rpc.serve(
+                PartitionCalls.SHARE_PAGE,
+                request -> on(
+                        request.share().blocks(),
+                        at(new Work.Task(request.share().vertexId())),
+                        PartitionHost.class,
+                        host -> host.sharePage(request)));
+        rpc.serve(
                 RangeCalls.OVERLAY,
                 request -> forEstimate(
                         request.window().ring(),

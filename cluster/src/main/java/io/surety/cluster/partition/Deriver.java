@@ -34,6 +34,7 @@ final class Deriver {
     private final Loop loop;
     private final Partition partition;
     private final Nudge work;
+    private final VertexSupply supply;
     private final Inlet inlet;
 
     /** No task reads the slides up to this one. A vertex that is older than the stream may have dropped them. */
@@ -42,6 +43,7 @@ final class Deriver {
     /** The slides up to this one come from the partition that it was split from. */
     private long parentsThrough;
 
+    private @Nullable LargeSlide large;
     private boolean logging;
 
     Deriver(
@@ -60,7 +62,8 @@ final class Deriver {
         this.partition = partition;
         this.parentsThrough = entry.after();
         this.work = new Nudge(loop, this::logNext);
-        this.inlet = new PulledInlet(loop, new VertexSupply(services, vertex, entry.keys()), work);
+        this.supply = new VertexSupply(services, vertex, entry.keys());
+        this.inlet = new PulledInlet(loop, supply, work);
         partition.group().onLeaderChange(work);
     }
 
@@ -84,6 +87,7 @@ final class Deriver {
         long closed = partition.closedThrough();
         if (!partition.group().leads() || closed < parentsThrough || closed >= partition.ownsThrough()) {
             inlet.close();
+            large = null;
             lack.set(null);
             return;
         }
@@ -91,8 +95,11 @@ final class Deriver {
         if (pulled == null) {
             return;
         }
-        Extract next = nextEntry(
+        Extract next = entryFrom(
                 Objects.requireNonNull(pulled.upTo(partition.ownsThrough())), partition.readingsIn(closed + 1));
+        if (next == null) {
+            return;
+        }
         logging = true;
         Runnable done = () -> {
             logging = false;
@@ -114,6 +121,20 @@ final class Deriver {
     private @Nullable Delivery slidesPast(long closed) {
         long unread = floor.getAsLong();
         return closed < unread ? new Delivery(closed, unread, List.of()) : inlet.past(closed);
+    }
+
+    /** Null until a large slide's next page has come. */
+    private @Nullable Extract entryFrom(Delivery slides, int logged) {
+        // A part that leaves its rows out gives no other slide with them.
+        if (slides.pieces().stream().noneMatch(VertexSupply::isLeftOut)) {
+            large = null;
+            return nextEntry(slides, logged);
+        }
+        if (large == null || !large.continues(slides.after(), logged)) {
+            large = new LargeSlide(
+                    loop, slides, part -> new SharePages(supply, loop, part, slides.after(), ENTRY_BYTES), work);
+        }
+        return large.nextEntry(logged, ENTRY_BYTES);
     }
 
     /** As many batches as fit an entry, but for the first {@code logged} rows, which earlier entries had. */

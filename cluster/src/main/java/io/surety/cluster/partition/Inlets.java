@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Inlets(NodeServices services, Loop loop, int partition, LongFunction<VertexPart> neighbours) {
     Inlet open(OperatorSpec spec, Edge edge, Start start, Runnable onInput) {
         return switch (edge.from().kind()) {
-            case VERTEX -> new PulledInlet(loop, fromVertex(edge, start.keys()), onInput);
+            case VERTEX -> new PulledInlet(loop, fromVertex(edge, start), onInput);
             case TABLE ->
                 new PulledInlet(
                         loop,
@@ -44,12 +44,13 @@ record Inlets(NodeServices services, Loop loop, int partition, LongFunction<Vert
         };
     }
 
-    private PulledInlet.Supply fromVertex(Edge edge, HashRange keys) {
+    private PulledInlet.Supply fromVertex(Edge edge, Start start) {
         String name = edge.from().name();
         return switch (edge.routing()) {
             case LOCAL -> new Neighbour(new VertexSupply(services, name, HashRange.ALL), partition, neighbours);
-            case BY_KEY -> new VertexSupply(services, name, keys);
-            case BROADCAST, GATHER -> new VertexSupply(services, name, HashRange.ALL);
+            case BY_KEY -> new ChargedShares(new VertexSupply(services, name, start.keys()), loop, start.grant());
+            case BROADCAST, GATHER ->
+                new ChargedShares(new VertexSupply(services, name, HashRange.ALL), loop, start.grant());
             case BY_VALUE_RANGE -> throw cannotPull(edge);
         };
     }
@@ -68,7 +69,7 @@ record Inlets(NodeServices services, Loop loop, int partition, LongFunction<Vert
 
         @Override
         public CompletableFuture<Span> read(int part, long after) {
-            return whole.ask(vertex -> parts.apply(vertex.id()).share(HashRange.ALL, after));
+            return whole.ask(vertex -> parts.apply(vertex.id()).read(after));
         }
 
         @Override

@@ -31,6 +31,7 @@ import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
 import io.surety.operators.early.Proposal;
+import io.surety.operators.graph.Parcel;
 import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
@@ -239,10 +240,14 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
     }
 
     public CompletableFuture<Span> share(PartitionCalls.ShareRequest request) {
+        return operators.vertex(request.vertexId()).share(request.keys(), request.after(), request.mostBytes());
+    }
+
+    public CompletableFuture<Parcel.Page> sharePage(PartitionCalls.PageRequest request) {
+        PartitionCalls.ShareRequest share = request.share();
         return operators
-                .vertex(request.vertexId())
-                .share(request.keys(), request.after())
-                .thenApply(Feed::withoutLargeValues);
+                .vertex(share.vertexId())
+                .page(share.keys(), share.after() + 1, request.offset(), share.mostBytes());
     }
 
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {

@@ -8,10 +8,13 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.VertexEntry;
 import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedReader;
 import io.surety.dataflow.feed.Mark;
 import io.surety.dataflow.host.PulledInlet;
 import io.surety.mesh.Answer;
 import io.surety.mesh.Async;
+import io.surety.mesh.Rpc;
+import io.surety.operators.graph.Delivery;
 import io.surety.operators.graph.Parcel;
 import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
@@ -24,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 record VertexSupply(NodeServices services, String name, HashRange keys) implements PulledInlet.Supply {
     /** How long after a slide's close a vertex has normally made it. */
     private static final long DUE_MS = 70;
+
+    /** The shares of one slide that come to a node before anything is charged take one part in so many of its heap. */
+    private static final int PARTS_OF_HEAP = 16;
+
+    private static final int LEAST_WHOLE_BYTES = 16 << 10;
 
     @Override
     public PulledInlet.@Nullable Stretch past(long slide) {
@@ -51,28 +59,65 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                 : ifMade.apply(map.stream(vertex.streamId()).orElseThrow());
     }
 
-    /** It waits at the first replica, which makes a slide before the others do. */
+    /** A large share is {@link #isLeftOut left out}. */
     @Override
     public CompletableFuture<Span> read(int part, long after) {
+        return readUnlessLarge(part, after)
+                .thenApply(span -> span.through() > after
+                        ? span
+                        : new Span(after, after + 1, List.of(new Span.Item(after + 1, new byte[0]))));
+    }
+
+    /** Whether it only stands for rows that are to be had in {@link SharePages}. */
+    static boolean isLeftOut(Delivery.Piece piece) {
+        return piece.value().length == 0;
+    }
+
+    /** Gives no slide if the next is large. It waits at the first replica, which makes a slide before the others do. */
+    CompletableFuture<Span> readUnlessLarge(int part, long after) {
+        return ask(vertex -> services.links()
+                .rpc()
+                .askInTurn(
+                        services.control().replicas(FeedId.vertex(vertex.id(), part)),
+                        services.control().patienceMs(vertex.streamId(), after + 1, DUE_MS),
+                        PartitionCalls.SHARE,
+                        request(vertex, part, after, mostWholeBytes(vertex)))
+                .thenApply(Answer::value));
+    }
+
+    CompletableFuture<Answer<Parcel.Page>> page(
+            @Nullable String node, int part, long after, int offset, int pageBytes) {
         return ask(vertex -> {
-            FeedId feed = FeedId.vertex(vertex.id(), part);
-            var request =
-                    new PartitionCalls.ShareRequest(FeedId.blocks(vertex.streamId(), part), vertex.id(), keys, after);
-            CompletableFuture<Span> share = services.links()
-                    .rpc()
-                    .askInTurn(
-                            services.control().replicas(feed),
-                            services.control().patienceMs(vertex.streamId(), after + 1, DUE_MS),
-                            PartitionCalls.SHARE,
+            Rpc rpc = services.links().rpc();
+            var request = new PartitionCalls.PageRequest(request(vertex, part, after, pageBytes), offset);
+            return node == null
+                    ? rpc.askInTurn(
+                            services.control().replicas(FeedId.vertex(vertex.id(), part)),
+                            FeedReader.PATIENCE_FOR_NEW_MS,
+                            PartitionCalls.SHARE_PAGE,
                             request)
-                    .thenApply(Answer::value);
-            return share.thenCompose(span -> span.through() > after
-                    ? share
-                    : Async.map(
-                            services.links().platform().subscriberLoop(part),
-                            services.feeds().reader().orInPieces(feed, share),
-                            whole -> Parcel.within(keys, whole, vertex.vertex().output())));
+                    : rpc.followUp(node, PartitionCalls.SHARE_PAGE, request)
+                            .thenApply(page -> new Answer<>(node, page));
         });
+    }
+
+    private PartitionCalls.ShareRequest request(VertexEntry vertex, int part, long after, int mostBytes) {
+        return new PartitionCalls.ShareRequest(
+                FeedId.blocks(vertex.streamId(), part), vertex.id(), keys, after, mostBytes);
+    }
+
+    /** Each reader asks every part at once. Readers of all keys are taken to be as many as the parts. */
+    private int mostWholeBytes(VertexEntry vertex) {
+        ClusterMap map = services.control().map();
+        int parts = map.stream(vertex.streamId())
+                .map(stream -> stream.partitions().size())
+                .orElse(1);
+        long readers = keys.equals(HashRange.ALL) ? parts : HashRange.ALL.width() / keys.width();
+        long sharesHere = parts * Math.ceilDiv(readers, map.nodes().size());
+        return Math.clamp(
+                services.links().platform().heapBytes() / PARTS_OF_HEAP / sharesHere,
+                LEAST_WHOLE_BYTES,
+                Integer.MAX_VALUE);
     }
 
     @Override
@@ -84,7 +129,7 @@ record VertexSupply(NodeServices services, String name, HashRange keys) implemen
                 .orElse(null);
     }
 
-    CompletableFuture<Span> ask(Function<VertexEntry, CompletableFuture<Span>> read) {
+    <T> CompletableFuture<T> ask(Function<VertexEntry, CompletableFuture<T>> read) {
         return services.control()
                 .map()
                 .vertex(name)

@@ -12,6 +12,7 @@ import io.surety.mesh.Method;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
 import io.surety.operators.early.Proposal;
+import io.surety.operators.graph.Parcel;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
@@ -74,7 +75,10 @@ public final class PartitionCalls {
     }
 
     /** Asks for the rows of some keys in a vertex's slides past {@code after}. */
-    public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after) {}
+    public record ShareRequest(FeedId blocks, long vertexId, HashRange keys, long after, int mostBytes) {}
+
+    /** Asks for the next of them in the first of those slides. */
+    public record PageRequest(ShareRequest share, int offset) {}
 
     /** Asks what a partition would show in a task's next result. */
     public record EarlyRequest(FeedId blocks, long taskId, Proposal proposal) {}
@@ -229,16 +233,35 @@ public final class PartitionCalls {
     public static final Method<RowsRequest, Span> NEXT_ROWS =
             new Method<>("partition.next-rows", Network.Lane.URGENT, ROWS_REACHED.request(), Codec.SPAN);
 
-    /** It gives no slide if the next one's rows are too large for a message. */
+    /** It gives no slide if the next one's rows are too large for the request or for a message. */
     public static final Method<ShareRequest, Span> SHARE = new Method<>(
             "partition.share",
             Network.Lane.URGENT,
             new Codec<>(
                     (out, request) -> request.keys
                             .write(request.blocks.write(out).putVarint(request.vertexId))
-                            .putSigned(request.after),
-                    in -> new ShareRequest(FeedId.read(in), in.getVarint(), HashRange.read(in), in.getSigned())),
+                            .putSigned(request.after)
+                            .putVarint(request.mostBytes),
+                    in -> new ShareRequest(
+                            FeedId.read(in),
+                            in.getVarint(),
+                            HashRange.read(in),
+                            in.getSigned(),
+                            in.getCount(Integer.MAX_VALUE))),
             Codec.SPAN);
+
+    public static final Method<PageRequest, Parcel.Page> SHARE_PAGE = new Method<>(
+            "partition.share-page",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, request) -> {
+                        SHARE.request().write(out, request.share);
+                        out.putVarint(request.offset);
+                    },
+                    in -> new PageRequest(SHARE.request().read(in), in.getCount(Integer.MAX_VALUE))),
+            new Codec<>(
+                    (out, page) -> out.putBytes(page.parcel()).putInt(page.nextOffset()),
+                    in -> new Parcel.Page(in.getBytes(), in.getInt())));
 
     private PartitionCalls() {}
 }

@@ -167,8 +167,13 @@ public final class Feed {
 
     /** Ends a span before any value that must be fetched in pieces. That may leave it with no slide. */
     public static Span withoutLargeValues(Span span) {
+        return withoutValuesOver(MAX_WHOLE_VALUE_BYTES, span);
+    }
+
+    /** The same for a reader that wants even fewer bytes at once. */
+    public static Span withoutValuesOver(int mostBytes, Span span) {
         return span.items().stream()
-                .filter(item -> item.value().length > MAX_WHOLE_VALUE_BYTES)
+                .filter(item -> item.value().length > Math.min(mostBytes, MAX_WHOLE_VALUE_BYTES))
                 .findFirst()
                 .map(large -> span.slice(span.after(), large.slide() - 1))
                 .orElse(span);

@@ -29,6 +29,12 @@ public final class Parcel {
     /** So that a derived stream can log a large slide a few batches at a time. */
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
+    /** The most that comes before a batch's rows: three varints. */
+    private static final int LABEL_BYTES = 15;
+
+    /** A few milliseconds of work. */
+    private static final int MOST_SCANNED_A_PAGE = 4 << 20;
+
     private record Batch(HashRange keys, byte[] rows) {
 
         void write(ByteWriter out) {
@@ -40,6 +46,17 @@ public final class Parcel {
     public interface Slices {
         /** It is told how large the parcel is so far. */
         ReadingBatch of(int from, int to, int writtenBytes);
+    }
+
+    /** Some of a parcel's rows, as a parcel, and where the rest begin. */
+    public record Page(byte[] parcel, int nextOffset) {
+        public static final int END = -1;
+    }
+
+    /** A parcel that is too large to read at once. */
+    public interface Stored {
+        /** Fewer bytes only at its end. */
+        byte[] read(int offset, int length);
     }
 
     private Parcel() {}
@@ -93,15 +110,39 @@ public final class Parcel {
 
     private static byte @Nullable [] within(HashRange keys, byte[] parcel, StreamSchema schema) {
         ByteWriter out = begin();
-        for (Batch batch : read(parcel)) {
-            if (keys.contains(batch.keys)) {
-                batch.write(out);
-            } else if (keys.overlaps(batch.keys)) {
-                ReadingBatch rows = ReadingBatch.decode(schema, batch.rows);
-                write(out, keys, rows.select(rowsWithin(keys, rows)));
-            }
-        }
+        read(parcel).forEach(batch -> writeWithin(out, keys, batch, schema));
         return finish(out);
+    }
+
+    /** The batches that {@link #within} would give, from an offset and until they have so many bytes. The first offset is 0. */
+    public static Page pageWithin(HashRange keys, Stored parcel, int offset, int pageBytes, StreamSchema schema) {
+        ByteWriter out = begin();
+        int at = Math.max(offset, out.size());
+        for (int scanned = 0; out.size() < pageBytes && scanned < MOST_SCANNED_A_PAGE; ) {
+            byte[] label = parcel.read(at, LABEL_BYTES);
+            if (label.length == 0) {
+                return new Page(out.toBytes(), Page.END);
+            }
+            ByteReader in = new ByteReader(label);
+            HashRange spanned = readRange(in);
+            int length = in.getCount(Integer.MAX_VALUE);
+            at += label.length - in.remaining();
+            if (keys.overlaps(spanned)) {
+                writeWithin(out, keys, new Batch(spanned, parcel.read(at, length)), schema);
+                scanned += length;
+            }
+            at += length;
+        }
+        return new Page(out.toBytes(), at);
+    }
+
+    private static void writeWithin(ByteWriter out, HashRange keys, Batch batch, StreamSchema schema) {
+        if (keys.contains(batch.keys)) {
+            batch.write(out);
+        } else if (keys.overlaps(batch.keys)) {
+            ReadingBatch rows = ReadingBatch.decode(schema, batch.rows);
+            write(out, keys, rows.select(rowsWithin(keys, rows)));
+        }
     }
 
     static ByteWriter begin() {
@@ -151,10 +192,14 @@ public final class Parcel {
         }
         List<Batch> batches = new ArrayList<>();
         while (in.remaining() > 0) {
-            long from = in.getVarint();
-            batches.add(new Batch(new HashRange(from, from + in.getVarint()), in.getBytes()));
+            batches.add(new Batch(readRange(in), in.getBytes()));
         }
         return batches;
+    }
+
+    private static HashRange readRange(ByteReader in) {
+        long from = in.getVarint();
+        return new HashRange(from, from + in.getVarint());
     }
 
     private static int[] rowsWithin(HashRange keys, ReadingBatch rows) {

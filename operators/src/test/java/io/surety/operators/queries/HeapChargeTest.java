@@ -102,7 +102,7 @@ class HeapChargeTest {
         for (long slide = 1; slide <= seconds; slide++) {
             for (int row = 0; row < KEYS; row++) {
                 batch.longs(0)[row] = slide * 1000 - 1000;
-                batch.longs(4)[row] = row / 16 + random.nextInt(4);
+                batch.longs(4)[row] = row / 16L + random.nextInt(4);
             }
             blocks.addAll(batch);
             blocks.closeThrough(slide);
