@@ -7,6 +7,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.KeyOfRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a {@link Parcel} that can be shared out: it sorts many rows at a time by hash, and cuts them into small batches. */
@@ -18,13 +19,17 @@ final class ParcelWriter {
     private static final int BATCHES_PER_SORT = 64;
 
     private static final int LEAST_BATCH_ROWS = 128;
+    private static final int UNASKED_BYTES = 1 << 20;
     private static final int RUN_BITS = Integer.SIZE - 1;
 
     private final ByteWriter out = Parcel.begin();
     private final ReadingBatch held;
     private final KeyOfRows routingKey;
+    private final LongConsumer beforeCopies;
 
-    ParcelWriter(StreamSchema schema) {
+    /** @param beforeCopies told what it may soon take on top of its {@link #heapBytes}. It may throw. */
+    ParcelWriter(StreamSchema schema, LongConsumer beforeCopies) {
+        this.beforeCopies = beforeCopies;
         held = new ReadingBatch(schema, 0);
         routingKey = KeyOfRows.routing(schema);
     }
@@ -70,6 +75,10 @@ final class ParcelWriter {
         for (int from = 0; from < order.length; from += step) {
             ReadingBatch rows = held.select(Arrays.copyOfRange(order, from, Math.min(order.length, from + step)));
             Parcel.write(out, new HashRange(rows.hashOf(0), rows.hashOf(rows.size() - 1) + 1), rows);
+            // Rows that share a long text weigh next to nothing until they are written.
+            if (out.size() > UNASKED_BYTES) {
+                beforeCopies.accept((Parcel.COPIES - 1L) * out.size());
+            }
         }
         held.truncate(0);
     }

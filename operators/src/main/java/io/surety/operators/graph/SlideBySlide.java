@@ -1,5 +1,6 @@
 package io.surety.operators.graph;
 
+import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.Span;
@@ -24,11 +25,13 @@ abstract class SlideBySlide implements Operator {
     private record Making(Slide slide, ParcelWriter parcel) {}
 
     private final StreamSchema output;
+    private final Grant grant;
     private long position;
     private @Nullable Making making;
 
     SlideBySlide(Start start, StreamSchema output) {
         this.output = output;
+        grant = start.grant();
         position = start.position();
     }
 
@@ -42,7 +45,7 @@ abstract class SlideBySlide implements Operator {
             if (next == null) {
                 return false;
             }
-            making = new Making(next, new ParcelWriter(output));
+            making = new Making(next, new ParcelWriter(output, this::askFor));
         }
         Slide slide = making.slide;
         for (int rows = 0; rows < ROWS_PER_TURN && slide.input.hasNext(); ) {
@@ -59,6 +62,12 @@ abstract class SlideBySlide implements Operator {
             out.emit(made);
         }
         return true;
+    }
+
+    private void askFor(long moreBytes) {
+        if (!grant.hold(heapBytes() + moreBytes)) {
+            throw new OutOfRoomException();
+        }
     }
 
     @Override
