@@ -118,7 +118,7 @@ public final class Parcel {
     public static Page pageWithin(HashRange keys, Stored parcel, int offset, int pageBytes, StreamSchema schema) {
         ByteWriter out = begin();
         int at = Math.max(offset, out.size());
-        for (int scanned = 0; out.size() < pageBytes && scanned < MOST_SCANNED_A_PAGE; ) {
+        for (int scanned = 0; out.size() <= pageBytes && scanned < MOST_SCANNED_A_PAGE; ) {
             byte[] label = parcel.read(at, LABEL_BYTES);
             if (label.length == 0) {
                 return new Page(out.toBytes(), Page.END);
