@@ -30,4 +30,4 @@
 - A node loaded its own stored snapshot whatever its size, and so did a needed replica. Two marked tests held 31 and 27 MB on a heap of 16 MiB.
 - While a replica that has caught up has no heap free, spills come back at 128 kB a second.
 
-**Still open with several partitions.** An independent test returned a node with 96 MB to two partitions of 1.5 million keys, and with 128 MB to six. It ran out of heap, as on 0.3.0. With one partition it waited. The likely cause is that their steps overshoot together, and that a snapshot is fetched before it is judged.
+**Several partitions.** An independent test returned a node with 96 MB to two partitions of 1.5 million keys, and with 128 MB to six. It ran out of heap, as on 0.3.0. With one partition it waited. The likely cause is that their steps overshoot together, and that a snapshot is fetched before it is judged.

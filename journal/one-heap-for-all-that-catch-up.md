@@ -1,0 +1,31 @@
+# A node that came back with less heap still ran out of it
+
+**Found by** an independent test of [the first fix](small-replica-replay.md), with several partitions, and by that fix's two marked tests.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Several partitions caught up at once. | Each snapshot was judged against the same free heap, and only after its download. | Its heap is reserved at the first part, until it is restored or given up. |
+| | Each group took a step of 64 kB, or one large entry, before it looked again. | A step is the group's share of what is spare. Larger entries go one at a time on a node (`LargeSteps`). |
+| The partition had no majority without it. | A needed replica took everything. | It stops at what the heap can bear. Its pulse says that it waits, where the leader had worked that out. |
+| Its own snapshot was too large. | Nothing asked. | The `Applier` keeps it unloaded until it fits, or a leader's does. Meanwhile the replica votes, but takes no snapshot, does not lead, and keeps its spills. |
+| All came back small, and one was elected. | A leader committed its whole log at once. | It commits through `CatchUp` too, and resigns at that bound. |
+
+**Two wrong guesses at what a heap bears.** The simulation passed with both, since it sees only charges. A real node of 96 MB ran out with 120% of the budget, and again with 90%.
+Its collector's log showed 43 MB of arrays in 16 regions of 4 MiB: an array of over 2 MiB takes whole regions. So a partition of over 8 MiB now counts up to half as much again, and 16 MiB more at most, against 95% of the heap less 40 MiB. That node then waited at 38 MB.
+
+**Not chosen.**
+
+- *Rounding every array's charge up to regions.* It would move every limit of a running cluster.
+- *Leaving the partition unopened.* It could then neither vote nor be offered a smaller snapshot.
+- *Saving entries that it cannot apply,* to keep a majority. The log is on the heap too, and only a snapshot shortens it.
+
+**Also mended.** A leader that had never taken a snapshot warned that it was "missing or damaged" when a waiting replica wanted one.
+
+**Tests.** `SmallReturnTest`. Its two tests that were marked to fail now pass, and go on until the node serves.
+`itCatchesUpRegardlessIfItsPartitionNeedsIt` required a heap of 16 MiB to take 300,000 keys, which is the bug. `itPassesItsBudgetIfItsPartitionNeedsIt` has the same keys and assertions, on 36 MiB and four partitions.
+
+**On real nodes** that went from 1 GB to 96 MB, with 2 or 3 million keys, once each: six partitions by snapshot, six by large entries, its own snapshots, and needed. Each waited, and had lost nothing when it got its heap back. Only the last was run with the final bound.
+
+**Cost.** A partition that needs the small node, and does not fit it, stops until another node or more heap comes. Its keys cannot expire meanwhile. One just past the bound might have got by before.
+
+**Still open.** A node reads all of its `raft` folder onto the heap when it starts. Keys take about a twentieth there, but a table's rows take half.
