@@ -213,4 +213,10 @@ public interface MqttSessions {
 
     /** Commits steps in order, and gives a reply for each. After a failure they may still take effect. */
     CompletableFuture<List<Reply>> take(int group, List<Step> steps);
+
+    /**
+     * Leaves clean starts of sessions that end with their connections to the control group, for a group that cannot take
+     * them. Each comes before any {@link Open} of its client from a node that has updated its streams since.
+     */
+    CompletableFuture<Void> defer(int group, List<Open> cleanStarts);
 }

@@ -5,6 +5,7 @@ import io.surety.api.ClockMove;
 import io.surety.api.ClusterStatus;
 import io.surety.api.Redundancy;
 import io.surety.api.Webhooks;
+import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Request;
 import io.surety.control.history.History;
@@ -73,6 +74,10 @@ public final class ControlCalls {
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_SESSIONS = edit("place-sessions", Codec.BOOLEAN);
+    public static final Method<CleanStart.Batch, Long> HOLD_CLEAN_STARTS =
+            edit("hold-clean-starts", Codec.json(CleanStart.Batch.class));
+    public static final Method<CleanStart.Batch, Long> DROP_CLEAN_STARTS =
+            edit("drop-clean-starts", Codec.json(CleanStart.Batch.class));
     public static final Method<String, Long> SESSIONS_FULL = edit("sessions-full", Codec.STRING);
     public static final Method<Boolean, Long> PROVE_LEAD = edit("prove-lead", Codec.BOOLEAN);
     public static final Method<Remove, Long> REMOVE_NODES = edit("remove-nodes", Codec.json(Remove.class));

@@ -17,6 +17,8 @@ final class FakeSessions implements MqttSessions {
     final AtomicInteger commits = new AtomicInteger();
     final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     final Queue<Step> taken = new ConcurrentLinkedQueue<>();
+    final Queue<Open> deferred = new ConcurrentLinkedQueue<>();
+    volatile CompletableFuture<Void> beforeDeferring = CompletableFuture.completedFuture(null);
     volatile long maxBytes = 1 << 24;
     volatile Function<List<Step>, CompletableFuture<Void>> beforeCommit = _ -> CompletableFuture.completedFuture(null);
     volatile Function<List<Step>, CompletableFuture<Void>> beforeReply = _ -> CompletableFuture.completedFuture(null);
@@ -48,6 +50,11 @@ final class FakeSessions implements MqttSessions {
                 .apply(steps)
                 .thenApply(_ -> commit(group, steps))
                 .thenCompose(given -> beforeReply.apply(steps).thenApply(_ -> given));
+    }
+
+    @Override
+    public CompletableFuture<Void> defer(int group, List<Open> cleanStarts) {
+        return beforeDeferring.thenRun(() -> deferred.addAll(cleanStarts));
     }
 
     private synchronized List<Reply> commit(int group, List<Step> steps) {

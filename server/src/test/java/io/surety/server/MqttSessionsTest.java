@@ -262,11 +262,21 @@ class MqttSessionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only its group knows whether it has a session to end",
-            withExceptions = AssertionError.class)
     void soIsACleanClientWithAnId() throws IOException {
         assertACleanClientIsServedWhileTheSessionsAreDown();
+        assertThat(sessions.deferred).singleElement().matches(start -> !start.mayResume());
+        sessions.beforeCommit = _ -> completedFuture(null);
+        client.publish(2, "meter", "2,1");
+        expect(MqttMessageType.PUBACK);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void itIsNotWelcomedIfTheControlGroupIsDownToo() throws IOException {
+        sessions.beforeCommit = _ -> CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        sessions.beforeDeferring = CompletableFuture.failedFuture(SuretyException.unavailable("no controller"));
+        sendConnect(true);
+        assertThat(client.read()).isNull();
     }
 
     private void assertACleanClientIsServedWhileTheSessionsAreDown() throws IOException {

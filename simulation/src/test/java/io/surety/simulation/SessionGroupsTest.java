@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.FileSizes;
 import io.surety.api.MqttSessions.Answer;
@@ -33,6 +34,9 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that MQTT sessions have given outlive their nodes. */
@@ -104,14 +108,21 @@ class SessionGroupsTest {
         cluster.awaitServing();
     }
 
-    /** No node can tell whether its disk has gone back to before a release. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "40000, false"})
+    void aResendIsKnownAfterAllRestart(int packetId, boolean repeated) {
+        assertThat(isTakenForAResend(packetId, false)).isFalse();
+        restartAll();
+
+        assertThat(isTakenForAResend(packetId, repeated)).isTrue();
+    }
+
     @Test
-    void afterAllRestartAnIdThatIsSoonReusedNeedsItsDupFlag() {
-        for (int packetId : List.of(1, 2, 40_000)) {
-            assertThat(isTakenForAResend(packetId, false)).isFalse();
-        }
+    void soItIsAfterEachNodeInTurnMovesToACopyOfItsDirectory() {
+        assertThat(isTakenForAResend(1, false)).isFalse();
         for (int node = 0; node < cluster.size(); node++) {
             cluster.machine(node).kill();
+            cluster.machine(node).disk().restore(cluster.machine(node).disk().copy());
             cluster.simulation().runFor(3_000);
             cluster.restart(node);
             cluster.awaitServing();
@@ -119,39 +130,91 @@ class SessionGroupsTest {
         }
         restartAll();
 
-        assertThat(isTakenForAResend(1, false)).isFalse();
         assertThat(isTakenForAResend(1, false)).isTrue();
-        assertThat(isTakenForAResend(2, true)).isTrue();
-        assertThat(isTakenForAResend(40_000, false)).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "its release may have been forgotten", withExceptions = AssertionError.class)
-    void aResendWithNoDupFlagIsKnownAfterAllRestart() {
-        isTakenForAResend(1, false);
+    void soItIsAfterARemovalThatLosesNothing() {
+        assertThat(isTakenForAResend(1, false)).isFalse();
+        cluster.addNode();
+        cluster.awaitServing();
+        cluster.machine(1).kill();
+        cluster.simulation().runFor(5_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(1)));
+        cluster.simulation().runFor(5_000);
+
+        assertThat(isTakenForAResend(1, false)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "33, false"})
+    void aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten(int packetId, boolean repeated) {
+        forgetTheReleaseOf(packetId);
+        assertThat(isTakenForAResend(packetId, repeated)).isFalse();
         restartAll();
-
-        assertThat(isTakenForAResend(1, false)).isTrue();
+        assertThat(isTakenForAResend(packetId, repeated)).isTrue();
     }
 
     @Test
-    void aNewMessageCountsAfterItsIdsReleaseIsForgotten() {
-        forgetTheReleaseOf(1);
+    void soItDoesIfOnlyRemovedNodesKnewOfTheRelease() {
+        assertThat(isTakenForAResend(33, false)).isFalse();
+        cluster.simulation().runFor(5_000);
+        cluster.machine(0).kill();
+        cluster.simulation().runFor(3_000);
+        release(1, 33);
+        cluster.machine(1).kill();
+        cluster.machine(2).kill();
+        cluster.restart(0);
+        cluster.simulation().runFor(5_000);
+        cluster.simulation().await(cluster.gateway(0).removeNodes(List.of(cluster.id(1), cluster.id(2)), true));
+        cluster.simulation().runFor(15_000);
+
+        assertThat(isTakenForAResend(33, true)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the originals may have run on, and released it", withExceptions = AssertionError.class)
+    void aResendIsKnownAfterAllNodesMoveToCopiesAtOnce() {
+        isTakenForAResend(1, false);
+        restartAll(node -> cluster.machine(node)
+                .disk()
+                .restore(cluster.machine(node).disk().copy()));
+
+        assertThat(isTakenForAResend(1, true)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 45_000})
+    void aCleanStartThatItsGroupCouldNotTakeEndsTheSession(long resumedAfterMs) {
+        cluster = new SimulatedCluster(1, 5, SNAPSHOT_OFTEN);
+        groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
         assertThat(isTakenForAResend(1, false)).isFalse();
-    }
+        cluster.simulation().runFor(1_000);
+        defer(0, 1);
+        cluster.machine(4).kill();
+        cluster.simulation().runFor(resumedAfterMs);
+        cluster.simulation().await(cluster.gateway(0).updateStreams());
 
-    @Test
-    @ExpectedToFail(value = "it is a resend in every byte", withExceptions = AssertionError.class)
-    void soDoesOneWithADupFlag() {
-        forgetTheReleaseOf(1);
         assertThat(isTakenForAResend(1, true)).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "some clients resend with no flag", withExceptions = AssertionError.class)
-    void soDoesOneWithAHighId() {
-        forgetTheReleaseOf(33);
-        assertThat(isTakenForAResend(33, false)).isFalse();
+    void theMapHoldsSoManyCleanStartsAndOnlyUntilTheirGroupHasThem() {
+        defer(0, 4096);
+        defer(0, 1);
+        assertThatThrownBy(() -> defer(4096, 4097)).hasMessageContaining("too many clean starts");
+        cluster.simulation().runFor(25_000);
+        defer(4096, 8192);
+        cluster.simulation().requireNoHalt();
+    }
+
+    private void defer(long firstClient, long endClient) {
+        long nowMs = cluster.simulation().nowMs();
+        List<Open> starts = LongStream.range(firstClient, endClient)
+                .mapToObj(client -> new Open(new Connection(client, ++connections, 0), false, nowMs, nowMs))
+                .toList();
+        cluster.simulation()
+                .await(cluster.gateway(cluster.size() - 1).sessions().defer(0, starts));
     }
 
     /** Takes every disk back to between a message's PUBREC and its PUBREL. */
@@ -159,11 +222,15 @@ class SessionGroupsTest {
         assertThat(isTakenForAResend(packetId, false)).isFalse();
         List<SimulatedDisk.Copy> copies = new ArrayList<>();
         restartAll(node -> copies.add(cluster.machine(node).disk().copy()));
-        Connection connection = new Connection(0, ++connections, 3_600_000);
-        long turn = ((Opened) take(0, 0, new Open(connection, true))).turn();
-        assertThat(take(0, 0, new InSession(new Caller(connection, turn, 1), new Release(packetId, 0))))
-                .isEqualTo(Status.DONE);
+        release(1, packetId);
         restartAll(node -> cluster.machine(node).disk().restore(copies.get(node)));
+    }
+
+    private void release(int node, int packetId) {
+        Connection connection = new Connection(0, ++connections, 3_600_000);
+        long turn = ((Opened) take(node, 0, new Open(connection, true))).turn();
+        assertThat(take(node, 0, new InSession(new Caller(connection, turn, 1), new Release(packetId, 0))))
+                .isEqualTo(Status.DONE);
     }
 
     private boolean isTakenForAResend(int packetId, boolean repeated) {

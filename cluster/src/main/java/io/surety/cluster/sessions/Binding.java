@@ -58,9 +58,6 @@ final class Binding {
     /** Whether its times are final, since it may have been kept as refused. */
     boolean refused;
 
-    /** Whether the group may have gone back since it was carried, and so have forgotten its release. */
-    boolean mayBeReleased;
-
     /** No row has two. */
     private List<Stamp> stamps = List.of();
 
@@ -86,7 +83,6 @@ final class Binding {
         received = mayHaveBeenReceived();
         answered = Answered.NOTHING;
         orphaned = false;
-        mayBeReleased = false;
     }
 
     List<Stamp> stampsIn(long streamId) {
@@ -161,7 +157,7 @@ final class Binding {
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
         Doubt.CODEC.list().write(out.putString(keptFor).putSigned(turn), doubts);
-        out.putBoolean(refused).putBoolean(mayBeReleased);
+        out.putBoolean(refused);
     }
 
     Binding copy() {
@@ -188,7 +184,6 @@ final class Binding {
                 ? List.of()
                 : List.copyOf(Doubt.CODEC.list().read(in));
         binding.refused = format.addedFlag(in);
-        binding.mayBeReleased = format.addedFlag(in);
         return binding;
     }
 }

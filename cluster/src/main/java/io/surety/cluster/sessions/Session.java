@@ -43,9 +43,6 @@ final class Session {
      */
     private static final long FRESH_MS = 10_000;
 
-    /** The highest id of a client that takes the lowest free one, and keeps to the Receive Maximum. */
-    private static final int LAST_SOON_REUSED_ID = 32;
-
     enum Match {
         NEW,
         SAME,
@@ -138,9 +135,8 @@ final class Session {
         boolean sameConnection = binding.nonce == connection.nonce();
         // Some clients set no DUP flag. At QoS 2 the id is enough in a resumed session, and until its PUBREL.
         boolean unreleased = rules != Format.FIRST && binding.answered == Answered.HOLDING_THE_ID;
-        // Against a lost release, only the flag can tell. See journal/sessions-that-went-back.md.
-        boolean needsFlag = packet.qos1() || (binding.mayBeReleased && packet.id() <= LAST_SOON_REUSED_ID);
-        boolean mayBeResend = packet.repeated() || (!needsFlag && (sameConnection ? unreleased : !binding.orphaned));
+        boolean mayBeResend =
+                packet.repeated() || (!packet.qos1() && (sameConnection ? unreleased : !binding.orphaned));
         if (!mayBeResend || binding.digest != packet.digest()) {
             return Match.NEW;
         } else if (binding.answered != Answered.FREEING_THE_ID) {
@@ -207,8 +203,9 @@ final class Session {
         }
     }
 
-    void noteStepsMayBeLost() {
-        bindings.values().forEach(binding -> binding.mayBeReleased = true);
+    /** For a group that has gone back. Any of them may have been released since, and would swallow an equal reading. */
+    void forgetMessages() {
+        dropIf(_ -> true);
     }
 
     void listDoubts(List<Inquests.Case> cases) {

@@ -65,7 +65,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         return command(clusterTimeMs, maxBytes, 0, steps);
     }
 
-    /** @param era changes whenever the group may have gone back to an earlier state */
+    /** @param era rises whenever the group may have gone back to an earlier state */
     static byte[] command(long clusterTimeMs, long maxBytes, long era, List<Step> steps) {
         ByteWriter out = new ByteWriter()
                 .putByte(Format.CURRENT.version)
@@ -88,9 +88,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         long nowMs = in.getSigned();
         long maxBytes = in.getVarint();
         long nextEra = rules.added(in, era);
-        if (nextEra != era) {
+        if (nextEra > era) {
             era = nextEra;
-            sessions.all().forEach(Session::noteStepsMayBeLost);
+            sessions.all().forEach(Session::forgetMessages);
+            weigh();
         }
         List<Step> steps = SessionCalls.steps(rules).read(in);
         ageMs += Math.clamp(nowMs - clockMs, 0, 2 * SWEEP_PERIOD_MS);

@@ -5,14 +5,17 @@ import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Step;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
+import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
-import io.surety.mesh.Leaders;
 import io.surety.platform.Loop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Takes any node's steps to the groups of sessions, and has those placed when they are first needed. */
 public final class SessionRequests implements MqttSessions {
@@ -43,10 +46,34 @@ public final class SessionRequests implements MqttSessions {
         return Async.call(loop, () -> {
             NodeServices services = serving.get();
             SideGroup entry = services.control().map().sessions().get(group);
+            List<Step> all =
+                    Stream.concat(deferredBefore(steps, entry), steps.stream()).toList();
             return services.links()
                     .leaders()
-                    .call(entry.name(), entry.placement().replicas(), PATIENCE_MS, SessionCalls.TAKE, steps)
-                    .thenApply(Leaders.Reply::value);
+                    .call(entry.name(), entry.placement().replicas(), PATIENCE_MS, SessionCalls.TAKE, all)
+                    .thenApply(reply -> reply.value().subList(all.size() - steps.size(), all.size()));
         });
+    }
+
+    private static Stream<Step> deferredBefore(List<Step> steps, SideGroup entry) {
+        Set<Long> opening = new HashSet<>();
+        for (Step step : steps) {
+            if (step instanceof Open open) {
+                opening.add(open.connection().client());
+            } else if (step instanceof Retire retire) {
+                opening.add(retire.client());
+            }
+        }
+        return entry.cleanStarts().stream()
+                .filter(start -> opening.contains(start.client()))
+                .map(CleanStart::asStep);
+    }
+
+    @Override
+    public CompletableFuture<Void> defer(int group, List<Open> cleanStarts) {
+        var batch = new CleanStart.Batch(
+                group, cleanStarts.stream().map(CleanStart::of).toList());
+        return Async.call(loop, () -> serving.get().control().edit(ControlCalls.HOLD_CLEAN_STARTS, batch))
+                .thenRun(() -> {});
     }
 }

@@ -8,8 +8,7 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.SideHost;
 import io.surety.consensus.Group;
 import io.surety.control.ControlCalls;
-import io.surety.control.catalog.ClusterMap;
-import io.surety.control.catalog.Resumption;
+import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.load.DiskWatch;
@@ -28,6 +27,7 @@ public final class SessionsHost extends SideHost {
     private static final long NOTICE_PERIOD_MS = 600_000;
 
     private final ControlView control;
+    private final int number;
     private final HeapBudget heap;
     private final SessionMachine machine;
     private final Group<List<Reply>> group;
@@ -41,7 +41,8 @@ public final class SessionsHost extends SideHost {
         super(services, entry);
         control = services.control();
         heap = links.platform().heap();
-        machine = new SessionMachine(all.indexOf(entry), all.size());
+        number = all.indexOf(entry);
+        machine = new SessionMachine(number, all.size());
         group = open(machine, brandNew);
         links.leaders().open(entry.name(), group, loop).serve(SessionCalls.TAKE, steps -> {
             // Devices must still connect, since their partitions may have room.
@@ -85,17 +86,25 @@ public final class SessionsHost extends SideHost {
     /** There is a group for each node at most, so a node hosts about as many as each has replicas. */
     private CompletableFuture<List<Reply>> propose(long clusterTimeMs, List<Step> steps) {
         long maxBytes = heap.limitBytes() / HEAP_PARTS / placement().replicas().size();
-        // A start of all nodes may be from copies, and a removal may give up what only those nodes held.
-        ClusterMap map = control.map();
-        long era = Resumption.lastOf(map).number() + map.removed().size();
+        long era = control.map().sessions().get(number).era();
         return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, era, steps));
     }
 
     private void upkeep() {
         charge(machine.bytes());
         long nowMs = links.clock().nowMs();
-        if (group.leads() && nowMs != ClusterClock.UNKNOWN && machine.bytes() > 0) {
-            Async.when(loop, propose(nowMs, List.of()), _ -> {}, _ -> {});
+        List<CleanStart> deferred = control.map().sessions().get(number).cleanStarts();
+        if (group.leads() && nowMs != ClusterClock.UNKNOWN && (machine.bytes() > 0 || !deferred.isEmpty())) {
+            List<Step> steps = deferred.stream().<Step>map(CleanStart::asStep).toList();
+            Async.when(loop, propose(nowMs, steps), _ -> dropFromMap(deferred), _ -> {});
+        }
+    }
+
+    private void dropFromMap(List<CleanStart> taken) {
+        if (!taken.isEmpty()) {
+            var _ = Async.call(
+                    links.platform().mainLoop(),
+                    () -> control.edit(ControlCalls.DROP_CLEAN_STARTS, new CleanStart.Batch(number, taken)));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.surety.control.catalog;
 
+import java.util.List;
+
 /**
  * The group that keeps refused messages. A cluster has none until it must keep one.
  *
@@ -10,7 +12,7 @@ public record KeptEntry(long version, Placement placement) {
     public static final String NAME = "kept";
 
     SideGroup group() {
-        return new SideGroup(NAME, version, placement);
+        return new SideGroup(NAME, version, placement, 0, List.of());
     }
 
     public static void create(Draft draft) {

@@ -82,8 +82,10 @@ public final class Mending {
     /**
      * Gives a gap to each stream with a partition that has lost most of its logs. Those may have gone on until now, unheard by
      * any node that is left. If the last copy also lacks slides that were known to be closed, {@link #mend} finds that later.
+     * Such a group of MQTT sessions begins a new era.
      */
     static void labelLostMajorities(Draft draft, List<String> groups) {
+        SideGroup.noteSessionsWentBack(draft, groups::contains);
         ControlState state = draft.state();
         for (StreamEntry stream : state.map().startedStreams()) {
             long floor = Math.max(
@@ -122,18 +124,27 @@ public final class Mending {
                 continue;
             }
             for (PartitionEntry partition : stream.partitions()) {
-                List<String> replicas = partition.placement().replicas();
-                long whole = map.enrolments().stream()
-                        .filter(other ->
-                                replicas.contains(other.node()) && !other.node().equals(emptied))
-                        .filter(other -> other.whole().equals(other.latest()))
-                        .count();
-                if (replicas.contains(emptied) && 2 * whole < map.redundancy().voters()) {
+                if (losesMajority(map, partition.placement(), emptied)) {
                     groups.add(stream.groupOf(partition.number()));
                 }
             }
         }
+        for (SideGroup sessions : map.sessions()) {
+            if (!map.backups().recovering().isEmpty() && losesMajority(map, sessions.placement(), emptied)) {
+                groups.add(sessions.name());
+            }
+        }
         labelLostMajorities(draft, groups);
+    }
+
+    private static boolean losesMajority(ClusterMap map, Placement placement, String emptied) {
+        List<String> replicas = placement.replicas();
+        long whole = map.enrolments().stream()
+                .filter(other ->
+                        replicas.contains(other.node()) && !other.node().equals(emptied))
+                .filter(other -> other.whole().equals(other.latest()))
+                .count();
+        return replicas.contains(emptied) && 2 * whole < map.redundancy().voters();
     }
 
     /**

@@ -9,6 +9,7 @@ import io.surety.control.ControlSnapshot;
 import io.surety.control.HeldSlides;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CarriedMap;
+import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.KeptEntry;
@@ -181,6 +182,10 @@ public final class ControlReplica {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.PLACE_SESSIONS, _ -> controller().edit(SideGroup::createSessions));
+        office.serve(
+                ControlCalls.HOLD_CLEAN_STARTS, batch -> controller().edit(draft -> CleanStart.hold(draft, batch)));
+        office.serve(
+                ControlCalls.DROP_CLEAN_STARTS, batch -> controller().edit(draft -> CleanStart.drop(draft, batch)));
         office.serve(
                 ControlCalls.SESSIONS_FULL,
                 group -> controller()

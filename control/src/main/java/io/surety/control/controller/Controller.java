@@ -11,6 +11,7 @@ import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.NodeSize;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.Request;
+import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.lineage.Doorkeeper;
 import io.surety.control.lineage.JoinCalls;
@@ -284,6 +285,9 @@ public final class Controller {
         Draft draft = new Draft(replica.state(), nowMs);
         if (isResumptionDue()) {
             draft.resume(links.peers().generation().value(), false);
+            if (links.platform().disk().isCopy()) {
+                SideGroup.noteSessionsWentBack(draft, _ -> true);
+            }
         }
         return draft;
     }

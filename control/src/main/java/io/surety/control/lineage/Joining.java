@@ -268,6 +268,8 @@ public final class Joining {
         if (admission.sawMore() && !comparison.passed()) {
             formation.forgetHistory();
         }
+        // The control group has resumed by now, and so has noted whether it did from a copy.
+        links.platform().disk().seal();
         generation.join();
         loop.when(
                 directory.note(lineage.inUseSince(admission.firstVersion()).seeing(admission.seen())),

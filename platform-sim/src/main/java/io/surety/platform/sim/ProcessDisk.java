@@ -70,6 +70,16 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
+    public boolean isCopy() {
+        return device().isCopy;
+    }
+
+    @Override
+    public void seal() {
+        device().isCopy = false;
+    }
+
+    @Override
     public long freeBytes() {
         return device().freeBytes();
     }

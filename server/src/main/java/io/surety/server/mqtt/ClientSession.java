@@ -92,18 +92,33 @@ final class ClientSession {
             return CompletableFuture.completedFuture(null);
         } else if (device.isFleeting() && !publisher.anyMappingStamps()) {
             // A mapping that has gone may have left it a session.
-            publisher.endings.owe(connection.client(), opening(false), loop);
+            publisher.endings.owe(connection.client(), opening(connection, false), loop);
             return CompletableFuture.completedFuture(null);
         }
         // A clean client waits too. If only this node knew that its session had ended, the old ids could swallow
         // readings.
-        ready = insist(device.isFleeting() ? Visit.PATIENCE : OPEN_PATIENCE, this::openIfUsed);
+        ready = device.isFleeting()
+                ? insist(Visit.PATIENCE, this::openOrDefer)
+                : insist(OPEN_PATIENCE, this::openIfUsed);
         return ready.thenApply(_ -> opened);
     }
 
-    private Open opening(boolean mayResume) {
+    private CompletableFuture<Reply> openOrDefer() {
+        return openIfUsed().exceptionallyComposeAsync(_ -> device.isConnected() ? defer() : done(), loop);
+    }
+
+    /** Ends a session of 0.3.0 too, which is named after the token. */
+    private CompletableFuture<Reply> defer() {
+        Connection old = new Connection(connection.token(), connection.nonce(), 0);
+        return publisher
+                .sessions
+                .defer(opening(connection, false), loop)
+                .thenCompose(_ -> old.client() == 0 ? done() : publisher.sessions.defer(opening(old, false), loop));
+    }
+
+    private Open opening(Connection of, boolean mayResume) {
         StreamsView then = connected.streams();
-        return new Open(connection, mayResume, then.clusterTimeBeforePauseMs(), then.clusterTimeMs());
+        return new Open(of, mayResume, then.clusterTimeBeforePauseMs(), then.clusterTimeMs());
     }
 
     /** Sessions stay in use once their mappings have gone, or they would miss releases, and a mapping may come back. */
@@ -142,7 +157,7 @@ final class ClientSession {
 
     private CompletableFuture<Reply> openByName(boolean mayResume) {
         publisher.endings.hurry(connection.client(), loop);
-        return take(opening(mayResume)).thenApply(reply -> {
+        return take(opening(connection, mayResume)).thenApply(reply -> {
             shutOut = Status.SUPERSEDED.equals(reply);
             if (reply instanceof Opened session) {
                 opened = retired != null && mayResume

@@ -4,6 +4,7 @@ import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
@@ -12,11 +13,14 @@ import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Takes a node's steps to the groups of sessions. Each group gets one batch at a time, so steps keep their order, and
@@ -36,6 +40,7 @@ final class SessionGroups {
 
     private final MqttSessions cluster;
     private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
+    private final Map<Integer, Line> deferrals = new ConcurrentHashMap<>();
     private CompletableFuture<Integer> groups = CompletableFuture.completedFuture(0);
 
     SessionGroups(MqttSessions cluster) {
@@ -48,11 +53,33 @@ final class SessionGroups {
 
     /** Completes on the loop. */
     CompletableFuture<Reply> take(long client, Step step, Executor loop) {
+        return join(
+                client,
+                step,
+                loop,
+                group -> lines.computeIfAbsent(group, _ -> new Line(steps -> cluster.take(group, steps))));
+    }
+
+    /** See {@link MqttSessions#defer}. Completes on the loop. */
+    CompletableFuture<Reply> defer(Open cleanStart, Executor loop) {
+        return join(
+                cleanStart.connection().client(),
+                cleanStart,
+                loop,
+                group -> deferrals.computeIfAbsent(group, _ -> new Line(steps -> deferAll(group, steps))));
+    }
+
+    private CompletableFuture<List<Reply>> deferAll(int group, List<Step> steps) {
+        return cluster.defer(group, steps.stream().map(Open.class::cast).toList())
+                .thenApply(_ -> Collections.nCopies(steps.size(), MqttSessions.Status.DONE));
+    }
+
+    private CompletableFuture<Reply> join(long client, Step step, Executor loop, IntFunction<Line> lineOfGroup) {
         Waiting added = new Waiting(step, loop, new CompletableFuture<>());
         CompletableFuture<Reply> onLoop = added.reply.whenCompleteAsync((_, _) -> {}, loop);
         var _ = placed().whenComplete((count, thrown) -> {
             if (thrown == null) {
-                lines.computeIfAbsent(Math.floorMod(client, count), Line::new).add(added);
+                lineOfGroup.apply(Math.floorMod(client, count)).add(added);
             } else {
                 added.reply.completeExceptionally(thrown);
             }
@@ -77,12 +104,12 @@ final class SessionGroups {
     }
 
     private final class Line {
-        private final int group;
+        private final Function<List<Step>, CompletableFuture<List<Reply>>> commit;
         private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
         private boolean sending;
 
-        Line(int group) {
-            this.group = group;
+        Line(Function<List<Step>, CompletableFuture<List<Reply>>> commit) {
+            this.commit = commit;
         }
 
         synchronized void add(Waiting added) {
@@ -104,8 +131,8 @@ final class SessionGroups {
             if (batch.isEmpty()) {
                 return;
             }
-            var _ = Failures.attempt(() -> cluster.take(
-                            group, batch.stream().map(Waiting::step).toList()))
+            var _ = Failures.attempt(
+                            () -> commit.apply(batch.stream().map(Waiting::step).toList()))
                     .whenCompleteAsync(
                             (replies, thrown) -> {
                                 for (int index = 0; index < batch.size(); index++) {
