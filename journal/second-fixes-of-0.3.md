@@ -22,4 +22,4 @@ The differences are within the noise. The full hour's window was not run.
 - `VertexSupply` fetches large slides with no charge.
 - Two lagging survivors may hide a gap. [They did](second-lagging-survivor.md).
 - A backup beside a split failed once on starved cores. Eight simulated backups beside splits of ten streams, with up to 3 ms added to every step of every loop, each took under 0.4 s and restored. That failure was aloud, with nodes unreachable, and stays unexplained.
-- A mapping's constant `1e-5` is now rounded to its column's scale, where it was refused.
+- A mapping's constant `1e-5` is now rounded to its column's scale, where it was refused. That is no defect: constants go through the parser of all values, which the manual says rounds to the scale.

@@ -45,3 +45,17 @@ Five nodes were to survive one loss. In each row, 50 clean clients connected and
 So it takes more losses than are survived. A client with no id was made to wait too, though it can have no session to end. It is now welcomed at once, and `aClientWithNoIdIsServedWhileTheSessionsAreDown` failed before. `soIsACleanClientWithAnId` is marked.
 
 The proof above covers only a node that reaches no majority at all. Here the control group was up, so a cure is possible. Each persistent client could first set a bit for its hash in the control state, and a clean one whose bit is clear need not wait. That was not built: it needs a new control format, and bits for the sessions that 0.3.0 left.
+
+## The control group stands in
+
+Bits would fill up in a large fleet, and never clear. The first table's first option was dismissed too soon: it floods the control log only if every clean start goes there.
+
+**Fix.** Once a clean client's group has failed to answer, its node also asks the controller to hold the clean start in the map (`CleanStart`), a batch at a time. Whichever commits first releases the CONNACK. A node puts a held start before that client's next open. The group's leader takes the rest within 20 s of its return, and has them dropped. A start carries its CONNECT's time, so taking it again cleans no later connection.
+
+**A wrong guess.** The first form only committed the edit, on the belief that every open first reads the newest map. It does not: a lease covers only changes to the catalog. So holding a start is now such a change, and is announced like one.
+
+**Cost.** Such a client waits a few seconds for its CONNACK, where 0.3.0 took one. The map carries up to 4,096 starts.
+
+**Left.** Clients past those 4,096 wait, and so do all if the control group is down too. The proof above covers the second case.
+
+**Tests.** `MqttSessionsTest.soIsACleanClientWithAnId` was marked, and passes. `SessionGroupsTest` has the map's side, and its bound.

@@ -26,3 +26,28 @@ The limit is a judgement between two errors, and it applies only to messages fro
 **Test.** `SessionGroupsTest.afterAllRestartAnIdThatIsSoonReusedNeedsItsDupFlag` failed before. Three marked tests beside it show the cost and what is left.
 
 **Why it stays.** An independent test showed that cost on real nodes: 3 of 3 such resends counted twice, where they had counted once. The old bug was worse, since it lost acknowledged readings of clients that keep to the standard.
+
+## The limit of 32 is gone
+
+That limit was a guess, and it was wrong on both sides: it doubled resends after a plain restart, and still swallowed readings. The two histories above are alike only in the bytes of the files. The files themselves differ, since one set is a copy.
+
+**Fix.** Each group of sessions has an era in the map, which rises on two facts:
+
+- A removal finds that the group has lost the logs of a majority. The same finding gives a stream its `gap`.
+- The control group starts again under a controller whose directory is a copy. At each join a node makes an empty file in `seal/`, named after its own inode and time of birth. No copy of it matches its name.
+
+In a new era the group forgets every message, whatever its id or flag. Otherwise it forgets none. The seal is renewed only after the join, so a crash before the era is committed loses no evidence.
+
+| option | why not |
+| --- | --- |
+| Have the operator declare every return to copies | Those who follow the manual of 0.3.0 would lose readings silently. It remains for snapshots below the file system, which keep inodes. |
+| Note the directory's own inode | `cp -a copy/. dir` and `rsync` keep it. |
+| Note a file's time of change | `chown -R` changes it, as some container platforms do at each start. |
+| Let each replica decide by its own seal | Moving one node to a larger disk would forget messages, though nothing went back. |
+| In a new era, still trust the DUP flag | A new pulse whose first send was lost has it, and would be acknowledged and dropped. |
+
+**Cost.** A message that is in flight counts twice if all nodes stop and the first controller then starts on a copy, though the original never ran again. So it does after a removal whose survivor happened to have everything. 0.3.0 counted those once. No copy can know whether its original ran on, and no survivor what the lost nodes committed, so we take the side that drops nothing. A join costs a few forced renames.
+
+**Left.** A return to block snapshots, or to copies that 0.3.0 made, is seen only if the operator breaks the seal.
+
+**Tests.** In `SessionGroupsTest`, the three marked cases now pass, as cases of `aResendIsKnownAfterAllRestart` and `aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten`. The test that demanded the flag after a restart went with its rule. `aResendIsKnownAfterAllNodesMoveToCopiesAtOnce` is marked, for the cost. `HostDiskTest` tries the seal with a real `cp -a`. The model fails with `AN_OLD_SESSION_IS_TRUSTED`.

@@ -4,7 +4,9 @@
  * any time over a connection that its client has left.
  *
  * The promise: whenever the meter has a PUBREC, as many pulses count as it has made.
- * It assumes that the order of CONNECTs is known, and that the end of a session is committed before the next begins.
+ * The disks may go back to before a release, while no message is in flight.
+ * It assumes that the order of CONNECTs is known, and that the end of a session is committed, by its group or the
+ * control group, before the next begins.
  */
 #define LINKS 3
 #define PULSES 2
@@ -78,6 +80,13 @@ end:
        :: state == SENT -> up[link] ! DUPLICATE
        :: state == RELEASED -> up[link] ! PUBREL
        :: state == IDLE
+       :: state == IDLE && pulses > 0 -> /* All nodes start on copies from before the last release. */
+          owner = link;
+#ifdef AN_OLD_SESSION_IS_TRUSTED
+          held = true
+#else
+          held = false
+#endif
        :: state == RELEASED ->
           state = IDLE;
 #ifndef AN_ENDING_IS_LOST

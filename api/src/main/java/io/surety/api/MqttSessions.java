@@ -103,11 +103,11 @@ public interface MqttSessions {
         }
     }
 
-    /**
-     * Ends a session that 0.3.0 named after a client and its token, unless it still has messages. The reply is an
-     * {@link Opened} that describes it, if there is one.
-     */
-    record Retire(long client) implements Step {}
+    /** Asks for a session that 0.3.0 named after a client and its token. It is {@link Exported} if it can be resumed. */
+    record Export(long client) implements Step {}
+
+    /** Gives such a session to a connection that is about to open, unless its token has one. */
+    record Adopt(Open next, Exported session) implements Step {}
 
     /** For a message that will not be sent again. */
     record TakeTime(Wish wish) implements Step {}
@@ -190,6 +190,8 @@ public interface MqttSessions {
             this(stamps, inherited, !inherited, false);
         }
     }
+
+    record Exported(byte[] encoded) implements Reply {}
 
     /** Like {@link Status#SETTLED}, for a message that was kept since it was not all saved. */
     record Kept(String reason) implements Reply {}

@@ -180,7 +180,24 @@ class MqttTokensTest {
     }
 
     @Test
-    void aSessionThatWasNamedAfterItsTokenIsUsedUntilItIsEmpty() throws IOException {
+    void aSessionThatWasNamedAfterItsTokenIsResumed() throws IOException {
+        leaveAPulseInASessionNamedAfterItsToken();
+        release(pulse(connect("old", false, true), 1));
+        pulse(connect("old", false, true), 2);
+        pulse(connect("new", false, true), 2);
+    }
+
+    @Test
+    void itPassesToAnotherTokenAfterOneConnection() throws IOException {
+        leaveAPulseInASessionNamedAfterItsToken();
+        MqttClient first = connect("old", false, true);
+        release(first);
+        pulse(first, 2);
+        release(pulse(connect("new", false, true), 2));
+        pulse(connect("old", false, true), 3);
+    }
+
+    private void leaveAPulseInASessionNamedAfterItsToken() throws IOException {
         pulse(connect("old", false, false), 1);
         gateway.sessions.regroup(3);
         for (Step step : List.copyOf(gateway.sessions.taken)) {
@@ -193,8 +210,5 @@ class MqttTokensTest {
                         .join();
             }
         }
-        release(pulse(connect("old", false, true), 1));
-        pulse(connect("old", false, true), 2);
-        pulse(connect("new", false, true), 2);
     }
 }

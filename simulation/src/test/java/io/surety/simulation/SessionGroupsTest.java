@@ -164,10 +164,12 @@ class SessionGroupsTest {
         release(1, 33);
         cluster.machine(1).kill();
         cluster.machine(2).kill();
+        cluster.machine(1).disk().wipe();
         cluster.restart(0);
-        cluster.simulation().runFor(5_000);
-        cluster.simulation().await(cluster.gateway(0).removeNodes(List.of(cluster.id(1), cluster.id(2)), true));
-        cluster.simulation().runFor(15_000);
+        cluster.restart(1);
+        cluster.simulation().runFor(10_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
+        cluster.simulation().runFor(10_000);
 
         assertThat(isTakenForAResend(33, true)).isFalse();
     }
@@ -190,6 +192,8 @@ class SessionGroupsTest {
         groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
         assertThat(isTakenForAResend(1, false)).isFalse();
         cluster.simulation().runFor(1_000);
+        cluster.machine(0).pause(3_000);
+        cluster.simulation().runFor(2_000);
         defer(0, 1);
         cluster.machine(4).kill();
         cluster.simulation().runFor(resumedAfterMs);

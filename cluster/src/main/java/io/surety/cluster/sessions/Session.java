@@ -311,10 +311,34 @@ final class Session {
         bytes = BYTES + bindings.values().stream().mapToLong(Binding::bytes).sum();
     }
 
+    /** Makes it the session of that connection's client and token. */
+    void renameFor(Connection next) {
+        setAside = false;
+        connection = new Connection(next.client(), connection.nonce(), connection.expiryMs(), next.token());
+    }
+
     Session copy() {
+        return read(new ByteReader(encode()), Format.CURRENT);
+    }
+
+    /** That group's turns and age mean nothing in this one. */
+    static Session fromAnotherGroup(byte[] encoded, long nowMs) {
+        Session session = read(new ByteReader(encoded), Format.CURRENT);
+        session.turn = 0;
+        session.usedAtMs = nowMs;
+        session.boundAtMs = Long.MIN_VALUE;
+        for (Binding binding : session.bindings.values()) {
+            binding.turn = 0;
+            binding.boundAtMs = nowMs;
+            binding.leftAtMs = nowMs;
+        }
+        return session;
+    }
+
+    byte[] encode() {
         ByteWriter out = new ByteWriter();
         write(out);
-        return read(new ByteReader(out.finish()), Format.CURRENT);
+        return out.finish();
     }
 
     void write(ByteWriter out) {

@@ -3,11 +3,14 @@ package io.surety.cluster.sessions;
 import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Adopt;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Export;
+import io.surety.api.MqttSessions.Exported;
 import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Kept;
@@ -17,7 +20,6 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
-import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -109,13 +111,27 @@ final class SessionCalls {
                 format.addedFlag(in));
     }
 
+    private static void writeOpen(ByteWriter out, Open open) {
+        writeConnection(out, open.connection());
+        out.putBoolean(open.mayResume()).putSigned(open.earliestMs()).putSigned(open.latestMs());
+    }
+
+    private static Open readOpen(ByteReader in, Format format) {
+        return new Open(
+                readConnection(in, format),
+                in.getBoolean(),
+                format.added(in, UNKNOWN_CLOCK),
+                format.added(in, UNKNOWN_CLOCK));
+    }
+
     private static void writeStep(ByteWriter out, Step step) {
         switch (step) {
-            case Open open -> {
-                writeConnection(out.putByte(0), open.connection());
-                out.putBoolean(open.mayResume()).putSigned(open.earliestMs()).putSigned(open.latestMs());
+            case Open open -> writeOpen(out.putByte(0), open);
+            case Export export -> out.putByte(3).putLong(export.client());
+            case Adopt adopt -> {
+                writeOpen(out.putByte(5), adopt.next());
+                out.putBytes(adopt.session().encoded());
             }
-            case Retire retire -> out.putByte(3).putLong(retire.client());
             case Finding finding -> {
                 writeConnection(out.putByte(4), finding.connection());
                 writeStamp(out.putVarint(finding.packetId()), finding.stamp());
@@ -135,15 +151,11 @@ final class SessionCalls {
     }
 
     private static Step readStep(ByteReader in, Format format) {
-        return switch (in.getCount(4)) {
-            case 0 ->
-                new Open(
-                        readConnection(in, format),
-                        in.getBoolean(),
-                        format.added(in, UNKNOWN_CLOCK),
-                        format.added(in, UNKNOWN_CLOCK));
+        return switch (in.getCount(5)) {
+            case 0 -> readOpen(in, format);
             case 1 -> new TakeTime(readWish(in, format));
-            case 3 -> new Retire(in.getLong());
+            case 3 -> new Export(in.getLong());
+            case 5 -> new Adopt(readOpen(in, format), new Exported(in.getBytes()));
             case 4 ->
                 new Finding(
                         readConnection(in, format),
@@ -207,16 +219,18 @@ final class SessionCalls {
                         .putBoolean(stamped.sameValues())
                         .putBoolean(stamped.refused());
             }
+            case Exported session -> out.putByte(4).putBytes(session.encoded());
             case Kept kept -> out.putByte(3).putString(kept.reason());
             case Status status -> out.putByte(2).putVarint(status.ordinal());
         }
     }
 
     private static Reply readReply(ByteReader in) {
-        return switch (in.getCount(3)) {
+        return switch (in.getCount(4)) {
             case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
             case 1 -> new Stamped(STAMPS.read(in), in.getBoolean(), in.getBoolean(), in.getBoolean());
             case 3 -> new Kept(in.getString());
+            case 4 -> new Exported(in.getBytes());
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };
     }

@@ -4,11 +4,14 @@ import static io.surety.api.StreamsView.UNKNOWN_CLOCK;
 
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Adopt;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Export;
+import io.surety.api.MqttSessions.Exported;
 import io.surety.api.MqttSessions.Finding;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
@@ -17,7 +20,6 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
-import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -110,7 +112,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
                             yield charging(open.connection(), () -> open(open, maxBytes));
                         }
                         case Finding finding -> charging(finding.connection(), () -> learn(finding));
-                        case Retire(long client) -> retire(new Connection(client, 0, 0));
+                        case Export(long client) -> export(client);
+                        case Adopt adopt -> charging(adopt.next().connection(), () -> adopt(adopt));
                         case InSession(Caller caller, Action action) ->
                             charging(caller.connection(), () -> act(caller, action, maxBytes));
                         case TakeTime(Wish wish) -> {
@@ -148,9 +151,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             bytes += own.bytes();
         } else {
             Session heir = last.copy();
-            heir.setAside = false;
-            heir.connection =
-                    new Connection(next.client(), last.connection.nonce(), last.connection.expiryMs(), next.token());
+            heir.renameFor(next);
             bytes += heir.bytes() - bytesOf(next);
             sessions.add(heir);
         }
@@ -170,17 +171,21 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         return Status.DONE;
     }
 
-    private Reply retire(Connection nobody) {
-        Session session = sessions.of(nobody);
-        if (session == null) {
-            return Status.DONE;
+    private Reply export(long client) {
+        Session session = sessions.of(new Connection(client, 0, 0));
+        return session != null && session.isResumable(ageMs) ? new Exported(session.encode()) : Status.DONE;
+    }
+
+    private Reply adopt(Adopt adopt) {
+        Connection next = adopt.next().connection();
+        if (outlivedFence(adopt.next().earliestMs())) {
+            return Status.SUPERSEDED;
+        } else if (sessions.of(next) == null) {
+            Session moved = Session.fromAnotherGroup(adopt.session().encoded(), ageMs);
+            moved.renameFor(next);
+            sessions.add(moved);
         }
-        Opened found =
-                new Opened(session.turn, session.isResumable(ageMs), session.subscriptions, session.packetIds(), ageMs);
-        if (found.resumed() && found.packetIds().isEmpty()) {
-            session.passTo(nobody, ++lastTurn, false, ageMs);
-        }
-        return found;
+        return Status.DONE;
     }
 
     /** Most clients never need a time. They take no room, unless they may resume, and then only of the first half. */
@@ -214,8 +219,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     /** Whether a later connection may have delivered the message, and been forgotten since. */
-    private boolean outlivedFence(Packet packet) {
-        return packet.earliestMs() != UNKNOWN_CLOCK && packet.earliestMs() < clockMs - Session.FENCE_MS;
+    private boolean outlivedFence(long earliestMs) {
+        return earliestMs != UNKNOWN_CLOCK && earliestMs < clockMs - Session.FENCE_MS;
     }
 
     private boolean hasRoomFor(Connection connection, long maxBytes) {
@@ -235,7 +240,7 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         // A connection can outlive a group that lost all its disks.
         lastTurn = Math.max(lastTurn, caller.turn());
         Session session = sessions.of(connection);
-        if (action instanceof Bind bind && outlivedFence(bind.packet())) {
+        if (action instanceof Bind bind && outlivedFence(bind.packet().earliestMs())) {
             return Status.SUPERSEDED;
         } else if (session == null) {
             if (!(action instanceof Bind first)) {

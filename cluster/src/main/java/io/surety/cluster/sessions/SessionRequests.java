@@ -7,6 +7,7 @@ import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.CleanStart;
 import io.surety.control.catalog.SideGroup;
+import io.surety.control.view.Announcer;
 import io.surety.control.view.ControlView;
 import io.surety.mesh.Async;
 import io.surety.platform.Loop;
@@ -60,8 +61,8 @@ public final class SessionRequests implements MqttSessions {
         for (Step step : steps) {
             if (step instanceof Open open) {
                 opening.add(open.connection().client());
-            } else if (step instanceof Retire retire) {
-                opening.add(retire.client());
+            } else if (step instanceof Export export) {
+                opening.add(export.client());
             }
         }
         return entry.cleanStarts().stream()
@@ -73,7 +74,14 @@ public final class SessionRequests implements MqttSessions {
     public CompletableFuture<Void> defer(int group, List<Open> cleanStarts) {
         var batch = new CleanStart.Batch(
                 group, cleanStarts.stream().map(CleanStart::of).toList());
-        return Async.call(loop, () -> serving.get().control().edit(ControlCalls.HOLD_CLEAN_STARTS, batch))
+        return Async.call(loop, () -> {
+                    NodeServices services = serving.get();
+                    Announcer announcer = new Announcer(services.links(), services.control());
+                    return Async.then(
+                            loop,
+                            services.control().edit(ControlCalls.HOLD_CLEAN_STARTS, batch),
+                            state -> announcer.announce(state.version()));
+                })
                 .thenRun(() -> {});
     }
 }

@@ -43,6 +43,8 @@ public record CleanStart(long client, long nonce, long token, long earliestMs, l
             throw SuretyException.unavailable("too many clean starts wait for " + group.title());
         }
         put(draft, group.holding(List.copyOf(bySession.values())));
+        // Or a node that has yet to hear of this could resume the session.
+        draft.catalogChanged();
     }
 
     /** For those that their group has committed. */

@@ -424,7 +424,7 @@ public final class Draft {
         }
     }
 
-    private void catalogChanged() {
+    void catalogChanged() {
         history = history.changedAt(version());
     }
 

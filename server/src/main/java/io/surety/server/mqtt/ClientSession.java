@@ -4,11 +4,14 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.Action;
+import io.surety.api.MqttSessions.Adopt;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Export;
+import io.surety.api.MqttSessions.Exported;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
@@ -16,7 +19,6 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
-import io.surety.api.MqttSessions.Retire;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
@@ -48,6 +50,7 @@ final class ClientSession {
     private final Device device;
     private final EventLoop loop;
     private final Arrival connected;
+    private final Connection connection;
 
     /** The ids that may stand for a message in the session, each with its number on this connection, or 0. */
     private final Map<Integer, Long> numbersById = new HashMap<>();
@@ -55,11 +58,7 @@ final class ClientSession {
     /** Complete once the session is open, or is not to be for now, and all that waited for that has gone on in order. */
     private CompletableFuture<?> ready = CompletableFuture.completedFuture(null);
 
-    private Connection connection;
-
-    /** The session that 0.3.0 kept for it, if that was resumable and has been retired. */
-    private @Nullable Opened retired;
-
+    private CompletableFuture<?> deferring = CompletableFuture.completedFuture(null);
     private @Nullable Opened opened;
     private @Nullable Future<?> touching;
     private long unsureFromMs = Caller.SURE;
@@ -97,23 +96,36 @@ final class ClientSession {
         }
         // A clean client waits too. If only this node knew that its session had ended, the old ids could swallow
         // readings.
-        ready = device.isFleeting()
-                ? insist(Visit.PATIENCE, this::openOrDefer)
-                : insist(OPEN_PATIENCE, this::openIfUsed);
+        ready = device.isFleeting() ? startClean() : insist(OPEN_PATIENCE, this::openIfUsed);
         return ready.thenApply(_ -> opened);
     }
 
-    private CompletableFuture<Reply> openOrDefer() {
-        return openIfUsed().exceptionallyComposeAsync(_ -> device.isConnected() ? defer() : done(), loop);
+    /** Once its group has failed, the control group is asked too, and either will do. */
+    private CompletableFuture<Reply> startClean() {
+        CompletableFuture<Reply> ended = new CompletableFuture<>();
+        var _ = insist(Visit.PATIENCE, () -> ended.isDone() ? done() : openOrDefer(ended))
+                .whenComplete((reply, thrown) -> {
+                    var _ = thrown == null ? ended.complete(reply) : ended.completeExceptionally(thrown);
+                });
+        return ended;
     }
 
-    /** Ends a session of 0.3.0 too, which is named after the token. */
-    private CompletableFuture<Reply> defer() {
-        Connection old = new Connection(connection.token(), connection.nonce(), 0);
-        return publisher
-                .sessions
-                .defer(opening(connection, false), loop)
-                .thenCompose(_ -> old.client() == 0 ? done() : publisher.sessions.defer(opening(old, false), loop));
+    private CompletableFuture<Reply> openOrDefer(CompletableFuture<Reply> ended) {
+        return openIfUsed()
+                .whenCompleteAsync(
+                        (_, thrown) -> {
+                            if (thrown != null && deferring.isDone() && !ended.isDone() && device.isConnected()) {
+                                deferring = CompletableFuture.allOf(
+                                                defer(connection),
+                                                connection.token() == 0 ? done() : defer(underOldName()))
+                                        .thenRun(() -> ended.complete(Status.DONE));
+                            }
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<Reply> defer(Connection of) {
+        return publisher.sessions.defer(opening(of, false), loop);
     }
 
     private Open opening(Connection of, boolean mayResume) {
@@ -137,22 +149,32 @@ final class ClientSession {
                 .thenComposeAsync(used -> used && device.isConnected() ? open(!device.cleanStart) : done(), loop);
     }
 
-    /** A session of 0.3.0 lies in another group, and is used until it has no messages. */
+    /** A session of 0.3.0 lies in another group, from which it is first moved. */
     private CompletableFuture<Reply> open(boolean mayResume) {
         if (connection.token() == 0) {
             return openByName(mayResume);
         }
         long oldName = connection.token();
-        return publisher.sessions.take(oldName, new Retire(oldName), loop).thenCompose(reply -> {
-            if (reply instanceof Opened old && old.resumed()) {
-                if (old.packetIds().isEmpty()) {
-                    retired = old;
-                } else {
-                    connection = new Connection(oldName, connection.nonce(), connection.expiryMs());
-                }
-            }
-            return openByName(mayResume);
-        });
+        return publisher
+                .sessions
+                .take(oldName, new Export(oldName), loop)
+                .thenCompose(reply -> reply instanceof Exported old ? adopt(old, mayResume) : openByName(mayResume));
+    }
+
+    /** The original ends before the copy is used, so a move that was cut short can be made again. */
+    private CompletableFuture<Reply> adopt(Exported old, boolean mayResume) {
+        return take(new Adopt(opening(connection, mayResume), old))
+                .thenCompose(reply -> Status.DONE.equals(reply)
+                        ? publisher
+                                .sessions
+                                .take(connection.token(), new Open(underOldName(), false), loop)
+                                .thenCompose(_ -> openByName(mayResume))
+                        : CompletableFuture.completedFuture(reply));
+    }
+
+    /** 0.3.0 named a session after its token. */
+    private Connection underOldName() {
+        return new Connection(connection.token(), connection.nonce(), 0);
     }
 
     private CompletableFuture<Reply> openByName(boolean mayResume) {
@@ -160,10 +182,7 @@ final class ClientSession {
         return take(opening(connection, mayResume)).thenApply(reply -> {
             shutOut = Status.SUPERSEDED.equals(reply);
             if (reply instanceof Opened session) {
-                opened = retired != null && mayResume
-                        ? new Opened(
-                                session.turn(), true, retired.subscriptions(), session.packetIds(), session.ageMs())
-                        : session;
+                opened = session;
                 if (!device.awaitsWelcome()) {
                     unsureFromMs = session.ageMs() - TimeUnit.NANOSECONDS.toMillis(connected.waitedNs());
                 }
