@@ -103,7 +103,7 @@ final class SessionGroups {
         };
     }
 
-    private final class Line {
+    private static final class Line {
         private final Function<List<Step>, CompletableFuture<List<Reply>>> commit;
         private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
         private boolean sending;
