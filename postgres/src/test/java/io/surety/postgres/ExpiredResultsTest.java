@@ -111,6 +111,14 @@ class ExpiredResultsTest extends Fixture {
             from older o join loads l using (window_end, home) where o.load > 9 and l.window_end::timestamp > THEN::timestamp | 5
             from loads where window_end = any(array(select max(window_end) - AGO from older where odd group by home)) | 10
             from (with recursive r(t) as (select THEN + AGO union all select t - interval '1 s' from r where t > THEN) select 1 from r join loads on window_end = t) x | 60
+            from (select window_end, load - lag(load) over (partition by home order by window_end) as d from loads) a where d >= 0 group by window_end > THEN order by 1 limit 1 | 50
+            * 0 + sum(e) from (select case when window_end > THEN then 1 end as e from loads where home in (select home from loads where odd)) a | 25
+            from (select max(window_end) as t from loads group by load) a group by case when t > THEN then 1 end order by 1 limit 1 | 50
+            from (select home from loads group by 1 having max(window_end) < THEN) a | 0
+            from (select home from loads group by 1 having min(window_end) > THEN) a | 0
+            * 0 + min(s) from (select count(*) over (order by window_end range interval '80 s' preceding) as s from loads where home < 2 order by window_end desc limit SECONDS) a | 162
+            * 0 + min(s) from (select window_end as t, count(*) over (order by window_end rows 160 preceding) as s from loads where home < 2 order by t desc limit SECONDS) a | 161
+            from (select load from loads where home = 1 order by window_end desc limit SECONDS) a | 5
             from older o left join loads l on l.window_end = o.window_end where o.load > 9.099 - SECONDS * 0.001 | 50
             from loads where window_end in (select window_end from older where load > 9.099 - SECONDS * 0.001) | 50
             from loads where (home, window_end) in (select home, window_end from older where load > 9.099 - SECONDS * 0.001) | 5
@@ -268,6 +276,9 @@ class ExpiredResultsTest extends Fixture {
             from loads, unnest(array[seen, window_end]) s(g) where load > 1.01 | 1618
             from (with m as (select date_trunc('day', window_end) as d from loads where odd group by 1) select 1 from m a full join m b using (d) full join m c using (d)) x | 1
             from (with m as (select window_end - row_number() over (order by window_end) * interval '1 s' as g from loads where load > 9) select 1 from m join (select g from m group by 1) b using (g)) x | 90
+            from loads having max(window_end) > '2020-01-01' | 900
+            from (select home from loads group by 1 having max(load) > 5 and max(home) = 7) a | 1
+            from (select load from loads where window_end > THEN order by window_end desc limit 500) a | 50
             from loads having bool_or(window_end > '2020-01-01') | 900
             """)
     void aQueryWithNoStartIsOfWhatIsRetained(String query, String count) throws SQLException {

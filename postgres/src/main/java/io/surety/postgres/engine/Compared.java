@@ -15,18 +15,42 @@ import java.util.stream.IntStream;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Notes for {@link Matches}, as a query runs, the times in each column that it compares with another. */
+/** Notes for {@link Matches}, as a query runs, the times in each column that it compares with another, or whose latest it keeps. */
 final class Compared {
     /** The field that gives a marked term of a plan its number. */
     static final String MARK = "compared";
 
     private static final String FUNCTION = "pg_note_compared";
 
-    private final List<DoubleSummaryStatistics> seconds = new ArrayList<>();
+    /** Of the rows that all of a query's LIMITs keep. */
+    private static final long MAX_KEPT = 1_000_000;
+
+    private final List<Noted> seconds = new ArrayList<>();
     private int next;
+
+    private static final class Noted {
+        final DoubleSummaryStatistics all = new DoubleSummaryStatistics();
+        final PriorityQueue<Double> latest = new PriorityQueue<>();
+        /** How many of the latest count, or 0 for all. */
+        long limit;
+
+        void accept(double time) {
+            if (limit == 0) {
+                all.accept(time);
+            } else if (latest.add(time) && latest.size() > limit) {
+                latest.remove();
+            }
+        }
+
+        DoubleSummaryStatistics statistics() {
+            return limit == 0 ? all : latest.stream().mapToDouble(Double::doubleValue).summaryStatistics();
+        }
+    }
 
     void register(Connection connection) throws SQLException {
         try (var builder = DuckDBFunctions.scalarFunction()) {
@@ -45,7 +69,7 @@ final class Compared {
     }
 
     DoubleSummaryStatistics secondsOf(int mark) {
-        return seconds.get(mark);
+        return seconds.get(mark).statistics();
     }
 
     /** Forgets the last query, and gives this one with a mark around each such column. */
@@ -61,6 +85,7 @@ final class Compared {
                 Plans.within(syntax.root()).filter(Syntax::isQuery).toList().reversed()) {
             next = firstMarks.computeIfAbsent(
                     query.toString().replaceAll(Syntax.PLACE + "\":\\d+", ""), _ -> seconds.size());
+            markOrder(query, syntax);
             for (JsonNode node : Syntax.ownParts(query).toList()) {
                 markColumns(node.path("where_clause"), syntax);
                 markColumns(node.path("condition"), syntax);
@@ -71,6 +96,22 @@ final class Compared {
             }
         }
         return syntax.spell();
+    }
+
+    /** Sorts by a marked copy of the first term, since a name or a number there may stand for one that is selected. */
+    private void markOrder(JsonNode query, Syntax syntax) throws SQLException {
+        JsonNode clauses = query.path("modifiers");
+        JsonNode order = clauses.path(clauses.size() - 2).at("/orders/0");
+        long limit = Stream.of("limit", "offset")
+                .mapToLong(part -> Math.min(MAX_KEPT + 1, Plans.valueOf(Plans.uncast(clauses.path(clauses.size() - 1).path(part))).asLong(0)))
+                .sum();
+        JsonNode term = Syntax.selectedAs(order.path("expression"), query);
+        if (is(order, "type", "DESCENDING") && query.has("select_list") && term.isObject() && limit > 0
+                && limit + seconds.stream().mapToLong(noted -> noted.limit).sum() <= MAX_KEPT
+                && Plans.within(term).noneMatch(part -> text(part, "class").matches("STAR|WINDOW|SUBQUERY") || is(part, "function_name", "random"))) {
+            syntax.replace(order.path("expression"), marked("a"), List.of(((ObjectNode) term.deepCopy()).put("alias", "")));
+            seconds.get(next - 1).limit = limit;
+        }
     }
 
     private void markColumns(JsonNode condition, Syntax syntax) throws SQLException {
@@ -123,7 +164,7 @@ final class Compared {
 
     private String marked(String column) {
         if (next == seconds.size()) {
-            seconds.add(new DoubleSummaryStatistics());
+            seconds.add(new Noted());
         }
         return "pg_compared(" + next++ + ", " + column + ")";
     }

@@ -37,6 +37,11 @@ final class Frames {
         return isOffset(call) || text(call, earlierEdge(call)).matches("EXPR_\\w+_(ROWS|GROUPS)");
     }
 
+    /** Whether it gives the row before or after. In a listing, its null shows that none is retained. */
+    static boolean isNeighbor(JsonNode call) {
+        return isOffset(call) && Plans.valueOf(call.path("offset_expr")).asLong(1) == 1;
+    }
+
     private static boolean isOffset(JsonNode call) {
         return text(call, "type").matches("WINDOW_(LAG|LEAD)");
     }

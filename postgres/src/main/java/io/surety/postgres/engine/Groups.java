@@ -10,6 +10,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.Optional;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -64,8 +66,39 @@ final class Groups {
             if (isCondition && !judged && hasEveryTime(read)) {
                 asked.addAll(new PlanFilters(input).passing(term));
             }
+            if (isCondition && !judged) {
+                asked.addAll(ofExtremes(read, false));
+            }
             term.forEach(part -> visit(part, input, term.has("expression_class") ? isCondition : judged));
         }
+    }
+
+    /**
+     * What a condition asks for that reads only the first or last time of each group.
+     *
+     * @param ofKeys whether a key's counts too
+     */
+    static List<Box> ofExtremes(Read condition, boolean ofKeys) {
+        if (text(condition.term(), "type").startsWith("CONJUNCTION") && condition.columns().map(Read::index).distinct().count() > 1) {
+            return condition.term().path("children").valueStream()
+                    .flatMap(part -> ofExtremes(new Read(part, condition.input()), ofKeys).stream())
+                    .toList();
+        }
+        List<Read> columns = condition.columns().toList();
+        if (columns.stream().map(Read::index).distinct().count() != 1) {
+            return PlanFilters.ALL;
+        }
+        Read extreme = Matches.definitionOf(columns.getFirst(), "first");
+        JsonNode keys = extreme.input().node().path("groups");
+        Operator rows = extreme.input().child(0);
+        Optional<JsonNode> call = extreme.call().filter(named -> text(named, "name").matches("min|max"));
+        if (!is(extreme.term(), "type", "BOUND_REF") || call.isEmpty() || keys.isEmpty()
+                || !(ofKeys || new PlanFilters(rows).followsTime(keys) || new Read(keys, rows).lineage().anyMatch(Matches::isValue))) {
+            return PlanFilters.ALL;
+        }
+        JsonNode ofRows = condition.term().deepCopy();
+        Plans.columns(ofRows).forEach(column -> ((ObjectNode) column).removeAll().setAll((ObjectNode) call.get().at("/children/0")));
+        return new PlanFilters(rows).passing(ofRows).stream().map(box -> box.later(0)).toList();
     }
 
     /** Whether a term is made of a task's window_end, by steps that choose no rows. */
@@ -111,11 +144,14 @@ final class Groups {
         return text(pair, "comparison").matches("COMPARE_(EQUAL|NOT_DISTINCT_FROM)");
     }
 
+    /** Whether it keeps some first rows, those that have the greatest of something, or those with no next. */
     private static boolean picks(Operator step) {
         return step.picking().isPresent()
                 || (step.type().equals("FILTER")
-                        && new Read(step.node().path("expressions"), step.child(0))
-                                .lineage()
+                        && step.node().path("expressions").valueStream()
+                                .filter(condition -> is(condition, "type", "OPERATOR_IS_NULL")
+                                        || (is(condition, "type", "COMPARE_EQUAL") && Plans.columns(condition).count() > 1))
+                                .flatMap(condition -> new Read(condition, step.child(0)).lineage())
                                 .anyMatch(column -> column.call().isPresent()));
     }
 }

@@ -23,7 +23,7 @@ final class Lengths {
         }
     }
 
-    private static String nameOf(JsonNode term) {
+    static String nameOf(JsonNode term) {
         JsonNode names = term.path("column_names");
         return names.path(names.size() - 1).stringValue(text(term, "function_name"));
     }

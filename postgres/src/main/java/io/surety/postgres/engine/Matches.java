@@ -81,7 +81,7 @@ final class Matches {
                         .toList();
     }
 
-    private static Read definitionOf(Read value, String calls) {
+    static Read definitionOf(Read value, String calls) {
         return sameValue(value, calls)
                 .map(source -> definitionOf(source, calls))
                 .orElse(value);
@@ -147,7 +147,7 @@ final class Matches {
         });
     }
 
-    private static boolean isValue(Read column) {
+    static boolean isValue(Read column) {
         Operator step = column.input();
         if (!step.isScan()) {
             return column.call()

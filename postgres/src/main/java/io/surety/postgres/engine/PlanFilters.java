@@ -94,12 +94,13 @@ record PlanFilters(Operator input) {
 
     private List<Box> grouped(Operator step, List<Box> used) {
         JsonNode keys = step.node().path("groups");
-        // A range that is asked of a join is of no time that this side has dropped.
-        return asking(followsTime(keys) ? used : ALL, Reaches.ofGroups(keys, input, used), Groups.askedBy(step));
+        return asking(used, Reaches.ofGroups(keys, input, used), Groups.askedBy(step));
     }
 
     private List<Box> filtered(JsonNode conditions, List<Box> used) {
-        List<Box> passing = all(conditions);
+        List<Box> passing = Box.both(all(conditions), asking(conditions.valueStream()
+                .map(condition -> Groups.ofExtremes(new Operator.Read(condition, input), true))
+                .reduce(ALL, Box::both)));
         if (!used.contains(Box.ALL)) {
             return Box.both(used, passing);
         }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.DoubleSummaryStatistics;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -48,16 +50,30 @@ final class Reaches {
                 .orElse(List.of());
     }
 
-    /** The time of the one row that is kept, if that is the latest. */
+    /** The times of the rows that a LIMIT keeps, if those are the latest. What adds them up needs as many as it asks for. */
     static List<Box> ofFirst(Operator top) {
         JsonNode order = top.node().at("/orders/0");
         Operator input = top.child(0);
-        return is(order, "type", "DESCENDING")
-                        && top.node().path("limit").asLong(0) == 1
-                        && new PlanFilters(input).followsTime(order.path("expression"))
-                        && input.steps().anyMatch(step -> step.type().matches("WINDOW|AGGREGATE_AND_GROUP_BY"))
-                ? newest(input).mapToObj(time -> Box.between(time, time)).toList()
-                : List.of();
+        long limit = top.node().path("limit").asLong(0);
+        boolean counted = limit > 1 && top.above().anyMatch(step -> step.type().equals("AGGREGATE_AND_GROUP_BY"));
+        boolean goesBack = input.steps().anyMatch(step -> step.count("groups") > 0
+                || (step.type().equals("WINDOW") && step.node().path("expressions").valueStream().anyMatch(call -> limit == 1 || !Frames.isNeighbor(call))));
+        if (!is(order, "type", "DESCENDING") || !new PlanFilters(input).followsTime(order) || !(counted || goesBack)) {
+            return List.of();
+        } else if (!top.evidence().hasRun()) {
+            return UNCLEAR;
+        }
+        JsonNode term = order.path("expression");
+        Optional<DoubleSummaryStatistics> kept = Matches.secondsOf(new Operator.Read(term, input))
+                .filter(_ -> Plans.typeOf(term).matches(Picks.TYPES));
+        if (kept.isEmpty()) {
+            return newest(input).filter(_ -> limit == 1).mapToObj(time -> Box.between(time, time)).toList();
+        } else if (kept.get().getCount() < limit) {
+            return counted ? UNCLEAR : List.of();
+        }
+        Operator.Read defined = Matches.definitionOf(new Operator.Read(term, input), "first");
+        JsonNode last = Plans.time((long) kept.get().getMin(), Plans.fullTypeOf(term));
+        return new PlanFilters(defined.input()).passing(Formula.comparison("COMPARE_GREATERTHANOREQUALTO", defined.term(), last));
     }
 
     /** From the time at which a term is what an edge is at the first of some times. */

@@ -126,6 +126,25 @@ final class Syntax {
                 : operand.path(PLACE).toString();
     }
 
+    /** The term that a name or a number stands for in an ORDER BY. Missing if a * hides it. */
+    static JsonNode selectedAs(JsonNode term, JsonNode query) {
+        JsonNode columns = query.path("select_list");
+        if (is(term, "class", "CONSTANT")) {
+            int number = Plans.valueOf(term).asInt(0);
+            boolean hidden = columns.valueStream().limit(Math.max(0, number)).anyMatch(column -> is(column, "class", "STAR"));
+            return columns.path(hidden ? -1 : number - 1);
+        } else if (term.path("column_names").size() != 1) {
+            return term;
+        }
+        String name = Lengths.nameOf(term);
+        boolean hidden = is(query.path("from_table"), "type", "JOIN")
+                && columns.valueStream().anyMatch(column -> !Plans.text(column, "relation_name").isEmpty());
+        return columns.valueStream()
+                .filter(column -> name.equalsIgnoreCase(is(column, "alias", "") && column.has("column_names") ? Lengths.nameOf(column) : Plans.text(column, "alias")))
+                .findFirst()
+                .orElse(hidden ? columns.path(-1) : term);
+    }
+
     static boolean isQuery(JsonNode node) {
         return node.has("modifiers");
     }
