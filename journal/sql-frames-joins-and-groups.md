@@ -23,6 +23,13 @@
 - A time is noted where DuckDB compares it, which may be before a filter or another join. So a stated start overrides it, and so does a step that keeps the latest rows.
 - A start like `window_end::timestamp > t` did not cut a frame above it.
 
+**A further test of the clients** found six short answers in the code before this. They needed more:
+- A filter on a window function chooses rows only if it keeps first ranks, equates two columns or tests for null.
+- A condition on a group's `max(window_end)` asks for its range. So `HAVING max(window_end) < t`, which lost keys that had expired whole, is refused.
+- The run notes the times that `ORDER BY ... DESC LIMIT n` keeps. An aggregate over fewer than n such rows is refused. In a listing, a `lag` of one row is left alone, since its null shows.
+
+**Still open.** The same rows picked by `row_number() <= n` are added up though fewer are retained. `ExpiredResultsTest` marks it.
+
 **Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
 
 **Test.** `ExpiredResultsTest`: its four marked tests pass, among about 90 new cases.

@@ -8,6 +8,8 @@
 
 **Fix.** Where an aggregate's argument can fail, `UnreadColumns` looks at what the finished plan reads, and the query is planned again with a constant for each other number. That repeats until no more are found, since one level's unread column may be all that read the last.
 
-**Cost.** Such a query is planned once more for each level, and shares that inner task only with queries that read the same columns. A stored task keeps its plan. An unread `SUM` of a plain column that overflows still fails the join.
+**Cost.** Such a query is planned once more for each level, and shares that inner task only with queries that read the same columns. A stored task keeps its plan.
+
+**A sum can fail by itself.** The first fix looked only at arguments, so an unread `SUM` of a plain column that overflowed still failed the join. Any `SUM` now counts, and `norDoesOneThatOverflows` shows it.
 
 **Test.** `JoinedGlobalsTest.anUnreadGlobalThatDividesByZeroFailsNothing`.

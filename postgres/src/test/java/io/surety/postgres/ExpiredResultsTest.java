@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredResultsTest extends Fixture {
     /** THEN is a time, and AGO how long before the newest result it is. */
@@ -160,6 +161,16 @@ class ExpiredResultsTest extends Fixture {
                 + query.replace("THEN", "to_timestamp(" + (FakeResults.NEWEST - seconds) + ")")
                         .replace("SECONDS", String.valueOf(seconds))
                         .replace("AGO", "interval '" + seconds + " s'");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the run does not note whether a key had that many rows",
+            withExceptions = AssertionError.class)
+    void theRanksThatAreAddedUpMustBeRetained() {
+        refused("""
+                select sum(load) from (select load, row_number() over (partition by home order by window_end desc) as r from loads) a
+                where r <= 95""", "72000");
     }
 
     @Test

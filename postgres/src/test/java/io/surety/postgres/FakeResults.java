@@ -48,6 +48,7 @@ final class FakeResults implements ResultSource {
     final List<String> reads = new CopyOnWriteArrayList<>();
     final AtomicLong taskId = new AtomicLong();
     volatile long lastWithRows = NEWEST;
+    volatile boolean dropsLines;
     volatile Runnable beforeRead = () -> {};
     final Semaphore stuckReads = new Semaphore(0);
 
@@ -87,6 +88,13 @@ final class FakeResults implements ResultSource {
                     new Semaphore(0).acquireUninterruptibly();
                 }
                 return slides.hasNext() ? line(slides.next(), slice.key()).getBytes(UTF_8) : new byte[0];
+            }
+
+            @Override
+            public void whenDropped(Runnable letGo) {
+                if (dropsLines) {
+                    letGo.run();
+                }
             }
 
             @Override

@@ -21,10 +21,18 @@ class RepairsTest extends Fixture {
                 "share * 1e-308 * 1e-308",
                 "exp(share * 2000)",
                 "power(share, -2000)",
+                "exp(home * 1000)",
+                "power(-load, 0.5)",
                 "(-share) ^ 0.5"
             })
     void aFloatOutOfRangeIsAnError(String term) {
         refused("select count(" + term + ") from loads", "22000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(1e308::float8)", "avg(share * 1e308)", "sum(share * 1e308) over ()"})
+    void anOverflowOfASumOfFloatsIsAnError(String term) {
+        refused("select " + term + " from loads", "22000");
     }
 
     @Test

@@ -316,3 +316,41 @@ select load::float8, count(*) from loads group by load::float8 order by 1 limit 
 select * from (select load::float8, home::float8 h from loads) t order by 1 limit 2
 select sum(home::float8) over (order by load::float8 range 0.5::float8 preceding) from loads order by 1 desc limit 2
 select null::float8, null::float8 + 1, 'nan'::float8::text, array[1::float8]::text, coalesce(null::float8, 1)
+-- Reals, constants, intervals and sums.
+select sum(0.1::real)
+select concat('a'::char(3), 'b'), 'a'::char(3) || 'b', concat_ws('|', name::char(8), 1) from loads where load = 1.01
+select substring('hello' from '2'), substring('h2o', '2'), substring('ab', 2), substr('ab', '2')
+select *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3
+select array_to_string(array[1e15::numeric(20) / 1.0], '') like '1000%', array[1e17::numeric(20) / 1.0]::text like '{1000%', array[1e17::float8]::text like '%e%', (1 / 100000.0)::text like '0.0000%'
+select array_to_string(array_agg(share * 1e20), ',') like '%e%', array_agg(share * 1e20)::text like '%e%' from loads
+select sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1, sign(1 / 2.0) / 2, sign(share) / 2 from loads where load = 1.01
+select array[1] || null::int[], null::int[] || array[2], null::int[] || null::int[]
+select interval '1 hour' / 2, interval '1 day' / 3, interval '1 month' / 4, interval '1 hour' / 2.5, interval '7 s' / 2::bigint, interval '1 hour' / 2 / 2
+select (max(window_end) - min(window_end)) / count(*), min(window_end) + (max(window_end) - min(window_end)) / 2 from loads
+select window_end::time, cast(seen as time), count(*) from loads where window_end::time > '08:01:37' group by 1, 2 order by 1 desc limit 2
+select '2027-01-01T22:15Z'::timestamptz, timestamptz '2027-01-01 22:15+05:30', cast('2027-01-01 22:15 Asia/Tokyo' as timestamptz), '2027-01-01T22:15Z', '2027-01-01 22:15 -03'::timestamptz
+select count(*) from loads where window_end between '2027-01-15T08:01Z' and '2027-01-15T09:02+01:00'
+select count(*) from loads where (window_end, home) > ('2027-01-15 08:01:30Z', 2)
+select count(*) from loads where (name, home) > ('it''s 3', 2)
+select * from generate_series('2023-01-01'::timestamp, '2023-01-03 12:00', '1 day')
+select * from generate_series('2023-01-01'::date, '2023-01-02 13:00', '12 hours')
+select * from generate_series('2023-01-01'::date, '2023-01-02 13:00:00+09', '12 hours')
+select generate_series('2023-01-01', '2023-01-03'::timestamptz, '1 day')
+select row_to_json(a) from (select home, max(load), count(*) from loads group by 1 order by 1) a
+select regexp_replace(E'a\nb', '^b', 'x', 'n'), regexp_replace(E'a\nb', '^b', 'x', 'g')
+select sum(share), avg(share), sum(distinct share), sum(share) filter (where odd), sum('infinity'::float8), sum(share order by home), sum(sum(share)) over () from loads
+select home, sum(share) s, avg(sum(share)) over (order by home rows 1 preceding) from loads group by 1 having sum(share) > 0 order by sum(share), 1
+select sum(load), (select sum(load) from (select share as load from loads) a) from loads
+select max(power(home, 2)), max(power(load, 0.5)) > 3, max(exp(-home)), 2 ^ 10, max(10 ^ (load / 10)) > 1 from loads
+select 0.1::real = 0.1, 0.5::real = 0.5, 0.1::real = '0.1', 0.1::real > 0.1, 16777216::real = 16777217, 0.1::real = 0.1::real
+select count(*) from loads where load::real between 1.011 and 1.019
+select count(*) from loads where load::real <= load
+select v / 2, v from (select 3 as v) a join (select 3::float8 as v) b using (v)
+select v / 2, v, count(*) from (select 3 as v) a left join (select 3.0 as v) b using (v) where v > 1 group by v order by v
+select (array[array[1, 2], array[3, 4]])[2][1]
+select (array[array[1, 2], array[3, 4]])[1] -- or an error
+select unnest(array[array[1, 2], array[3, 4]]) -- or an error
+select home / 2, (window_end - seen) / 2, 'a//b', count(*) from loads group by 1, 2 order by 1
+select l.home, count(*) from loads l join (select 1.0 as home) k using (home) group by l.home order by home
+select extract(epoch from window_end) / 86400, sum(load) from loads group by 1 order by 1 desc limit 3
+select window_end + home * interval '1 ms', sum(load) from loads group by 1 order by 1 desc limit 3

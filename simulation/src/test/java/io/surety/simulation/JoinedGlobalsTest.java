@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A further join leaves a result's globals as they were. */
 class JoinedGlobalsTest {
@@ -56,7 +55,6 @@ class JoinedGlobalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the sum is a column of the join's input", withExceptions = AssertionError.class)
     void norDoesOneThatOverflows() {
         long timeMs = grid.simulation.nowMs() + 6_000;
         grid.simulation.schedule(

@@ -3,6 +3,7 @@ package io.surety.sql;
 import io.surety.query.graph.OperatorSpec;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.Expression;
+import io.surety.query.plan.WindowAggregate;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Cell;
 import io.surety.sql.bind.Origin;
@@ -76,7 +77,8 @@ final class UnreadColumns {
         return switch (source) {
             case Source.Groups groups ->
                 groups.aggregates().stream()
-                                .anyMatch(aggregate -> aggregate.measure().canFail())
+                                .anyMatch(aggregate ->
+                                        aggregate.measure().canFail() || aggregate.kind() == WindowAggregate.Kind.SUM)
                         || canFail(groups.input());
             case Source.First first -> canFail(first.input());
             default -> false;

@@ -87,19 +87,22 @@ final class Catalog {
         }
         tables = current;
         sandbox.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        Map<String, String> renamed = new HashMap<>();
         for (TaskTable table : current) {
             // DuckDB ignores case, and must not answer with another task's rows.
             if (current.stream()
                             .filter(other -> other.name().equalsIgnoreCase(table.name()))
                             .count()
-                    == 1) {
-                sandbox.execute("CREATE VIEW public.\"%s\" AS FROM %s(%s)"
-                        .formatted(
-                                table.name().replace("\"", "\"\""),
-                                ResultsFunction.NAME,
-                                Literals.quote(table.name())));
+                    > 1) {
+                renamed.put(table.name(), table.name() + "#" + renamed.size());
             }
+            sandbox.execute("CREATE VIEW public.%s AS FROM %s(%s)"
+                    .formatted(
+                            Syntax.quoted(renamed.getOrDefault(table.name(), table.name())),
+                            ResultsFunction.NAME,
+                            Literals.quote(table.name())));
         }
+        sandbox.rename(renamed);
         defineColumns(current);
     }
 

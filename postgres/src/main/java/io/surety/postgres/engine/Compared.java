@@ -10,13 +10,13 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -48,7 +48,9 @@ final class Compared {
         }
 
         DoubleSummaryStatistics statistics() {
-            return limit == 0 ? all : latest.stream().mapToDouble(Double::doubleValue).summaryStatistics();
+            return limit == 0
+                    ? all
+                    : latest.stream().mapToDouble(Double::doubleValue).summaryStatistics();
         }
     }
 
@@ -103,13 +105,23 @@ final class Compared {
         JsonNode clauses = query.path("modifiers");
         JsonNode order = clauses.path(clauses.size() - 2).at("/orders/0");
         long limit = Stream.of("limit", "offset")
-                .mapToLong(part -> Math.min(MAX_KEPT + 1, Plans.valueOf(Plans.uncast(clauses.path(clauses.size() - 1).path(part))).asLong(0)))
+                .mapToLong(part -> Math.min(
+                        MAX_KEPT + 1,
+                        Plans.valueOf(Plans.uncast(
+                                        clauses.path(clauses.size() - 1).path(part)))
+                                .asLong(0)))
                 .sum();
         JsonNode term = Syntax.selectedAs(order.path("expression"), query);
-        if (is(order, "type", "DESCENDING") && query.has("select_list") && term.isObject() && limit > 0
+        if (is(order, "type", "DESCENDING")
+                && query.has("select_list")
+                && term.isObject()
+                && limit > 0
                 && limit + seconds.stream().mapToLong(noted -> noted.limit).sum() <= MAX_KEPT
-                && Plans.within(term).noneMatch(part -> text(part, "class").matches("STAR|WINDOW|SUBQUERY") || is(part, "function_name", "random"))) {
-            syntax.replace(order.path("expression"), marked("a"), List.of(((ObjectNode) term.deepCopy()).put("alias", "")));
+                && Plans.within(term)
+                        .noneMatch(part -> text(part, "class").matches("STAR|WINDOW|SUBQUERY")
+                                || is(part, "function_name", "random"))) {
+            syntax.replace(
+                    order.path("expression"), marked("a"), List.of(((ObjectNode) term.deepCopy()).put("alias", "")));
             seconds.get(next - 1).limit = limit;
         }
     }

@@ -30,7 +30,10 @@ final class Doubles {
     Kind of(JsonNode term, Operator input) {
         Kind kind = known.get(term);
         if (kind == null) {
-            kind = Plans.typeOf(term).matches("DOUBLE|FLOAT") ? ofDouble(term, input) : Kind.NUMERIC;
+            kind = Plans.fullTypeOf(term).findValuesAsString("id").stream()
+                            .anyMatch(type -> type.matches("DOUBLE|FLOAT"))
+                    ? ofDouble(term, input)
+                    : Kind.NUMERIC;
             known.put(term, kind);
         }
         return kind;

@@ -1,8 +1,10 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.wire.Cells;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
@@ -16,7 +18,9 @@ enum Floats {
     TIMES("\\*"),
     OVER("//"),
     POWER("\\^|pow|power"),
-    EXP("exp");
+    EXP("exp"),
+    /** Of numerics, which have a far wider range than the doubles that DuckDB makes of them. */
+    ROOT("\\^|pow|power");
 
     /** Gives its argument. Unlike a cast of a double to a double, it shows in a plan. */
     static final String MARK = "pg_float";
@@ -46,6 +50,13 @@ enum Floats {
                     .register(connection);
         }
         try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName("pg_numeric_text")
+                    .withParameter(Double.class)
+                    .withReturnType(String.class)
+                    .withFunction(Floats::numericText)
+                    .register(connection);
+        }
+        try (var builder = DuckDBFunctions.scalarFunction()) {
             builder.withName(MARK)
                     .withParameter(Double.class)
                     .withReturnType(Double.class)
@@ -55,6 +66,12 @@ enum Floats {
         DuckDBDriver.clearFunctionsRegistry();
     }
 
+    private static @Nullable String numericText(@Nullable Double number) {
+        return number == null || !Double.isFinite(number)
+                ? text(number, false)
+                : BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+    }
+
     private static @Nullable String text(@Nullable Double number, Boolean single) {
         if (number == null) {
             return null;
@@ -62,8 +79,16 @@ enum Floats {
         return single ? Cells.floatText(number.floatValue()) : Cells.floatText(number);
     }
 
-    /** The template that replaces a call with this name and these types. */
-    static @Nullable String repairOf(String call) {
+    /**
+     * The template that replaces a call with this name and these types.
+     *
+     * @param written its operands' types, before DuckDB made doubles of them
+     */
+    static @Nullable String repairOf(String call, List<String> written, boolean ofFloat) {
+        // PostgreSQL makes floats of whole numbers here.
+        if (!ofFloat && !written.stream().allMatch(type -> type.matches("INT."))) {
+            return call.matches(ROOT.signature) && !written.getLast().matches("INT.") ? ROOT.template() : null;
+        }
         return Stream.of(values())
                 .filter(operation -> call.matches(operation.signature))
                 .map(Floats::template)
@@ -76,7 +101,7 @@ enum Floats {
         return function()
                 + switch (this) {
                     case OVER -> "(a::double, pg_divisor(b)::double)";
-                    case POWER -> "([a::double][1], b::double)";
+                    case POWER, ROOT -> "([a::double][1], b::double)";
                     case EXP -> "([a::double][1], 0)";
                     default -> "(a::double, b::double)";
                 };
@@ -93,14 +118,14 @@ enum Floats {
             case TIMES -> a * b;
             case OVER -> a / b;
             // Java alone makes NaN of these.
-            case POWER -> a == 1 || (a == -1 && Double.isInfinite(b)) ? 1 : Math.pow(a, b);
+            case POWER, ROOT -> a == 1 || (a == -1 && Double.isInfinite(b)) ? 1 : Math.pow(a, b);
             case EXP -> Math.exp(a);
         };
         if (!Double.isFinite(a) || !Double.isFinite(b)) {
             return result;
         } else if (Double.isNaN(result)) {
             throw new ArithmeticException("a negative number has only whole powers");
-        } else if (Double.isInfinite(result)) {
+        } else if (Double.isInfinite(result) && this != ROOT) {
             throw new ArithmeticException("value out of range: overflow");
         } else if (result == 0 && !isZero(a, b)) {
             throw new ArithmeticException("value out of range: underflow");
@@ -108,10 +133,10 @@ enum Floats {
         return result;
     }
 
-    /** Whether a result of 0 is exact. */
+    /** Whether a result of 0 stands. */
     private boolean isZero(double a, double b) {
         return switch (this) {
-            case PLUS, MINUS -> true;
+            case PLUS, MINUS, ROOT -> true;
             case TIMES -> a == 0 || b == 0;
             case OVER, POWER -> a == 0;
             case EXP -> false;

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.Optional;
-import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Finds the ranges that aggregates ask for. A condition on the time picks rows as a WHERE does, by whatever way it gets
@@ -79,8 +79,12 @@ final class Groups {
      * @param ofKeys whether a key's counts too
      */
     static List<Box> ofExtremes(Read condition, boolean ofKeys) {
-        if (text(condition.term(), "type").startsWith("CONJUNCTION") && condition.columns().map(Read::index).distinct().count() > 1) {
-            return condition.term().path("children").valueStream()
+        if (text(condition.term(), "type").startsWith("CONJUNCTION")
+                && condition.columns().map(Read::index).distinct().count() > 1) {
+            return condition
+                    .term()
+                    .path("children")
+                    .valueStream()
                     .flatMap(part -> ofExtremes(new Read(part, condition.input()), ofKeys).stream())
                     .toList();
         }
@@ -91,14 +95,22 @@ final class Groups {
         Read extreme = Matches.definitionOf(columns.getFirst(), "first");
         JsonNode keys = extreme.input().node().path("groups");
         Operator rows = extreme.input().child(0);
-        Optional<JsonNode> call = extreme.call().filter(named -> text(named, "name").matches("min|max"));
-        if (!is(extreme.term(), "type", "BOUND_REF") || call.isEmpty() || keys.isEmpty()
-                || !(ofKeys || new PlanFilters(rows).followsTime(keys) || new Read(keys, rows).lineage().anyMatch(Matches::isValue))) {
+        Optional<JsonNode> call =
+                extreme.call().filter(named -> text(named, "name").matches("min|max"));
+        if (!is(extreme.term(), "type", "BOUND_REF")
+                || call.isEmpty()
+                || keys.isEmpty()
+                || !(ofKeys
+                        || new PlanFilters(rows).followsTime(keys)
+                        || new Read(keys, rows).lineage().anyMatch(Matches::isValue))) {
             return PlanFilters.ALL;
         }
         JsonNode ofRows = condition.term().deepCopy();
-        Plans.columns(ofRows).forEach(column -> ((ObjectNode) column).removeAll().setAll((ObjectNode) call.get().at("/children/0")));
-        return new PlanFilters(rows).passing(ofRows).stream().map(box -> box.later(0)).toList();
+        Plans.columns(ofRows)
+                .forEach(column -> ((ObjectNode) column).removeAll().setAll((ObjectNode)
+                        call.get().at("/children/0")));
+        return new PlanFilters(rows)
+                .passing(ofRows).stream().map(box -> box.later(0)).toList();
     }
 
     /** Whether a term is made of a task's window_end, by steps that choose no rows. */
@@ -147,10 +159,14 @@ final class Groups {
     /** Whether it keeps some first rows, those that have the greatest of something, or those with no next. */
     private static boolean picks(Operator step) {
         return step.picking().isPresent()
+                || Ranks.areFilteredBy(step)
                 || (step.type().equals("FILTER")
-                        && step.node().path("expressions").valueStream()
+                        && step.node()
+                                .path("expressions")
+                                .valueStream()
                                 .filter(condition -> is(condition, "type", "OPERATOR_IS_NULL")
-                                        || (is(condition, "type", "COMPARE_EQUAL") && Plans.columns(condition).count() > 1))
+                                        || (is(condition, "type", "COMPARE_EQUAL")
+                                                && Plans.columns(condition).count() > 1))
                                 .flatMap(condition -> new Read(condition, step.child(0)).lineage())
                                 .anyMatch(column -> column.call().isPresent()));
     }

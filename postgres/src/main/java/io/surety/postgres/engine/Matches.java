@@ -60,7 +60,7 @@ final class Matches {
             if (seconds.isEmpty() || seconds.get().getCount() == 0) {
                 return seconds.map(_ -> List.of());
             }
-            ObjectNode constant = Plans.time((long) row.applyAsDouble(seconds.get()), Plans.fullTypeOf(time.term()));
+            ObjectNode constant = Plans.time(row.applyAsDouble(seconds.get()), Plans.fullTypeOf(time.term()));
             ((ObjectNode) time.term()).removeAll().setAll(constant);
         }
         JsonNode condition = fixed.node().path("condition");

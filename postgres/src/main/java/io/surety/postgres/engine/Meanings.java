@@ -82,6 +82,11 @@ final class Meanings {
                 "case when a = '' then [] when b = '' and a is not null then [a] else string_split(a, coalesce(b, '')) end";
             case "split_part" -> "if(b = '', left(a, length(a) * (abs(c) = 1)::int), it)";
             case "array_cat" -> term.path("children").size() == 2 ? "if(a is null and b is null, null, it)" : null;
+            // DuckDB folds this to a null before a plan shows it.
+            case "||" ->
+                term.path("children").valueStream().anyMatch(Meanings::isNullArray)
+                        ? "if(a is null and b is null, null, array_cat(a, b))"
+                        : null;
             case "regexp_split_to_table" -> "unnest(if(b is null, null, regexp_split_to_array(a, b)))";
             case "date_add" ->
                 "if(typeof(a) = '" + Plans.TIMESTAMPTZ
@@ -123,6 +128,33 @@ final class Meanings {
                 throw SqlState.NOT_SUPPORTED.because("regexp_matches() is not supported: use ~ or regexp_extract()");
             default -> null;
         };
+    }
+
+    private static boolean isNullArray(JsonNode term) {
+        return is(term.path("cast_type"), "id", "LIST")
+                && term.at("/child/value/is_null").asBoolean(false);
+    }
+
+    /** A subquery's column that a call gives is named after its function, which shows in the JSON of its row. */
+    static void nameCalls(Syntax syntax) {
+        if (syntax.terms().stream()
+                .noneMatch(term -> text(term, "function_name").matches("(row_)?to_json"))) {
+            return;
+        }
+        Plans.within(syntax.root())
+                .map(query -> query.path("select_list"))
+                .forEach(columns -> columns.forEach(call -> {
+                    String name = text(call, "function_name");
+                    if (is(call, "alias", "")
+                            && name.matches("\\w+")
+                            && columns.valueStream()
+                                            .filter(other ->
+                                                    is(other, "function_name", name) || is(other, "alias", name))
+                                            .count()
+                                    == 1) {
+                        ((ObjectNode) call).put("alias", name.replace("_star", ""));
+                    }
+                }));
     }
 
     private static boolean isZero(JsonNode term) {

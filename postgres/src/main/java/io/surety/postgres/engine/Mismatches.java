@@ -5,8 +5,12 @@ import static io.surety.postgres.engine.Plans.text;
 
 import io.surety.postgres.wire.SqlState;
 import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses what DuckDB would silently answer otherwise than PostgreSQL, where only types tell, and so {@link Dialect} cannot. */
@@ -22,6 +26,10 @@ final class Mismatches {
     static void refuseIn(JsonNode plan) {
         boolean hasOuterJoin =
                 Plans.within(plan).anyMatch(step -> text(step, "join_type").matches("LEFT|RIGHT|FULL|OUTER"));
+        Set<JsonNode> subscripted = Plans.within(plan)
+                .filter(term -> is(term, "name", "array_extract"))
+                .map(term -> term.at("/children/0"))
+                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
         Plans.within(plan).forEach(term -> {
             if (is(term, "expression_class", "BOUND_CAST")) {
                 refuseRounding(textOf(term.path("child")), term.path("return_type"));
@@ -52,6 +60,12 @@ final class Mismatches {
                 // To DuckDB a table's row is never null.
                 throw SqlState.NOT_SUPPORTED.because(
                         "a whole row cannot be counted or tested for null: use one of its columns");
+            } else if ((is(term, "name", "array_extract") || is(term, "type", "BOUND_UNNEST"))
+                    && Plans.typeOf(term).equals("LIST")
+                    && !subscripted.contains(term)
+                    && !is(term.at("/children/0"), "name", "list_transform")) {
+                // DuckDB's is an array of arrays. Nesting.java makes use of that.
+                throw SqlState.NOT_SUPPORTED.because("an array of several dimensions needs a subscript for each");
             } else if (is(term, "name", "//") && is(term.path("return_type"), "id", "HUGEINT")) {
                 // DuckDB always drops the fraction. PostgreSQL keeps it if bigints were summed.
                 throw SqlState.NOT_SUPPORTED.because("to divide with a sum of whole numbers, write sum(...)::numeric"

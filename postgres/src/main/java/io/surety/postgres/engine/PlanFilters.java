@@ -98,9 +98,12 @@ record PlanFilters(Operator input) {
     }
 
     private List<Box> filtered(JsonNode conditions, List<Box> used) {
-        List<Box> passing = Box.both(all(conditions), asking(conditions.valueStream()
-                .map(condition -> Groups.ofExtremes(new Operator.Read(condition, input), true))
-                .reduce(ALL, Box::both)));
+        List<Box> passing = Box.both(
+                all(conditions),
+                asking(conditions
+                        .valueStream()
+                        .map(condition -> Groups.ofExtremes(new Operator.Read(condition, input), true))
+                        .reduce(ALL, Box::both)));
         if (!used.contains(Box.ALL)) {
             return Box.both(used, passing);
         }

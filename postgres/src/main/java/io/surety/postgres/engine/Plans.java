@@ -49,14 +49,14 @@ final class Plans {
     }
 
     /** A term for a time, of one of {@link Picks#TYPES}. */
-    static ObjectNode time(long second, JsonNode type) {
+    static ObjectNode time(double second, JsonNode type) {
         boolean isNumber = text(type, "id").matches("DOUBLE|BIGINT");
         ObjectNode value = Json.MAPPER.createObjectNode().put("is_null", false);
         value.putObject("type").put("id", isNumber ? "DOUBLE" : TIMESTAMPTZ);
         ObjectNode constant = ((ObjectNode) constant(
                         isNumber
-                                ? value.put("value", (double) second)
-                                : value.put("value", TimeUnit.SECONDS.toMicros(second))))
+                                ? value.put("value", second)
+                                : value.put("value", TimeUnit.SECONDS.toMicros((long) second))))
                 .put("expression_class", "BOUND_CONSTANT");
         return is(type, "id", typeOf(constant))
                 ? constant

@@ -33,8 +33,15 @@ record Ranks(Operator input) {
 
     /** Takes the step that gives a subquery's columns, which DuckDB moves the filter under. */
     private static long lastKeptBy(Operator step) {
-        Operator filter = step.child(0);
-        return step.type().equals("PROJECTION") && filter.type().equals("FILTER")
+        return step.type().equals("PROJECTION") ? lastPassedBy(step.child(0)) : ANY;
+    }
+
+    static boolean areFilteredBy(Operator step) {
+        return lastPassedBy(step) != ANY;
+    }
+
+    private static long lastPassedBy(Operator filter) {
+        return filter.type().equals("FILTER")
                 ? new Ranks(filter.child(0))
                         .lastOfEach(filter.node().path("expressions"))
                         .min()

@@ -5,11 +5,11 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.DoubleSummaryStatistics;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -56,8 +56,13 @@ final class Reaches {
         Operator input = top.child(0);
         long limit = top.node().path("limit").asLong(0);
         boolean counted = limit > 1 && top.above().anyMatch(step -> step.type().equals("AGGREGATE_AND_GROUP_BY"));
-        boolean goesBack = input.steps().anyMatch(step -> step.count("groups") > 0
-                || (step.type().equals("WINDOW") && step.node().path("expressions").valueStream().anyMatch(call -> limit == 1 || !Frames.isNeighbor(call))));
+        boolean goesBack = input.steps()
+                .anyMatch(step -> step.count("groups") > 0
+                        || (step.type().equals("WINDOW")
+                                && step.node()
+                                        .path("expressions")
+                                        .valueStream()
+                                        .anyMatch(call -> limit == 1 || !Frames.isNeighbor(call))));
         if (!is(order, "type", "DESCENDING") || !new PlanFilters(input).followsTime(order) || !(counted || goesBack)) {
             return List.of();
         } else if (!top.evidence().hasRun()) {
@@ -67,13 +72,19 @@ final class Reaches {
         Optional<DoubleSummaryStatistics> kept = Matches.secondsOf(new Operator.Read(term, input))
                 .filter(_ -> Plans.typeOf(term).matches(Picks.TYPES));
         if (kept.isEmpty()) {
-            return newest(input).filter(_ -> limit == 1).mapToObj(time -> Box.between(time, time)).toList();
+            return newest(input)
+                    .filter(_ -> limit == 1)
+                    .mapToObj(time -> Box.between(time, time))
+                    .toList();
         } else if (kept.get().getCount() < limit) {
             return counted ? UNCLEAR : List.of();
         }
         Operator.Read defined = Matches.definitionOf(new Operator.Read(term, input), "first");
-        JsonNode last = Plans.time((long) kept.get().getMin(), Plans.fullTypeOf(term));
-        return new PlanFilters(defined.input()).passing(Formula.comparison("COMPARE_GREATERTHANOREQUALTO", defined.term(), last));
+        JsonNode last = Plans.time(kept.get().getMin(), Plans.fullTypeOf(term));
+        List<Box> times = new PlanFilters(defined.input())
+                .passing(Formula.comparison("COMPARE_GREATERTHANOREQUALTO", defined.term(), last));
+        // An order that other columns decide too picks from all that is retained.
+        return times.contains(Box.UNCLEAR) ? List.of() : times;
     }
 
     /** From the time at which a term is what an edge is at the first of some times. */

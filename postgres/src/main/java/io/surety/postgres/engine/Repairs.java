@@ -4,6 +4,7 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import io.surety.postgres.wire.Literals;
+import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.IdentityHashMap;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Rewrites the terms that DuckDB would answer otherwise than PostgreSQL for some types only. The plan tells the types. */
 final class Repairs {
@@ -34,10 +36,33 @@ final class Repairs {
     /** Types are put right first, since they decide the other repairs. */
     static String of(String sql, Sandbox sandbox) throws SQLException {
         Repairs written = new Repairs(sql, sandbox);
-        written.apply((term, _) -> written.repairOfType(term));
+        Doubles doubles = new Doubles(written.syntax);
+        Constants.addSeconds(written.plan, written.syntax);
+        written.apply((term, step) -> written.repairOfType(term, part -> doubles.of(part, step.inputOf(term))));
+        CommonTypes.widenIn(written.plan, written.syntax);
         written.markFloats();
         String typed = written.syntax.spell().stripLeading();
         return (typed.equals(sql) ? written : new Repairs(typed, sandbox)).ofValues(sandbox);
+    }
+
+    /** {@link Dialect} makes every division a whole one, which takes no interval. */
+    static String withIntervalsDivided(String sql, Sandbox sandbox) throws SQLException {
+        try {
+            if (sql.contains("//")) {
+                var _ = sandbox.plans(sql, false);
+            }
+            return sql;
+        } catch (SqlFailure failure) {
+            if (!failure.detail().contains("//(INTERVAL")) {
+                return sql;
+            }
+        }
+        SqlText query = SqlText.of(sql);
+        Repairs plain = new Repairs(query.spell(query.code().replace("//", "/")), sandbox);
+        plain.apply((term, _) -> signatureOf(term).startsWith("/ INTERVAL") ? "pg_interval_over(a, b)" : null);
+        plain.syntax.calls("/").forEach(call -> ((ObjectNode) call).put("function_name", "//"));
+        Nesting.boundIn(plain.syntax);
+        return plain.syntax.spell().stripLeading();
     }
 
     private void markFloats() throws SQLException {
@@ -101,16 +126,18 @@ final class Repairs {
                     .forEach(call -> repairs.put(call, widened));
         }
         Doubles doubles = new Doubles(syntax);
+        Sums sums = new Sums(new Operator(plan.path(0)), doubles, syntax);
         apply((term, step) -> {
             Function<JsonNode, Doubles.Kind> kinds = part -> doubles.of(part, step.inputOf(term));
             Spelling spelling = new Spelling(syntax, step, kinds);
             return switch (text(term, "expression_class")) {
                 case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling);
                 case "BOUND_CAST" -> repairOfCast(term, kinds, spelling);
-                case "BOUND_CASE" -> Spelling.repairOfJoinedArray(term);
+                case "BOUND_CASE" -> spelling.repairOfJoinedArray(term);
                 default -> null;
             };
         });
+        sums.check();
         unmarkFloats();
         Nesting.boundIn(syntax);
         Meanings.keepIn(syntax);
@@ -167,8 +194,10 @@ final class Repairs {
         };
     }
 
-    private @Nullable String repairOfType(JsonNode term) {
-        if (!is(term, "expression_class", "BOUND_FUNCTION")) {
+    private @Nullable String repairOfType(JsonNode term, Function<JsonNode, Doubles.Kind> kinds) {
+        if (typeOf(term).equals("TIME") && typeOf(term.path("child")).equals("TIMESTAMPTZ")) {
+            return "a::timestamp::time";
+        } else if (!is(term, "expression_class", "BOUND_FUNCTION")) {
             return term.has("case_checks") ? repairOfMacro(term) : null;
         }
         List<String> written = term.path("children")
@@ -178,8 +207,11 @@ final class Repairs {
         return switch (signatureOf(term)) {
             // A cast would drop the places that a repair of the argument gives it.
             case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it + 0::decimal(19)";
-            case "round INT4", "round INT8", "trunc INT4", "trunc INT8", "sign INT4", "sign INT8", "sign FLOAT8" ->
-                "it::double";
+            case "round INT4", "round INT8", "trunc INT4", "trunc INT8", "sign INT4", "sign INT8" -> "it::double";
+            // A cast would make a float of a numeric.
+            case "sign FLOAT8" ->
+                kinds.apply(term.at("/children/0")) == Doubles.Kind.FLOAT ? "it::double" : "try_cast(it as double)";
+            case "// INTERVAL FLOAT8" -> "a / pg_divisor(b)::double";
             case "date_trunc TEXT DATE" -> "it::timestamptz";
             case "sign NUMERIC" -> "it::decimal(1)";
             case "+ FLOAT4 FLOAT4", "- FLOAT4 FLOAT4", "* FLOAT4 FLOAT4", "// FLOAT4 FLOAT4" ->
@@ -193,7 +225,7 @@ final class Repairs {
         };
     }
 
-    private static @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling) {
+    private @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling) {
         if (Plans.typeOf(call).equals("VARCHAR")) {
             return spelling.repairOf(call);
         } else if (is(call, "name", "||") && Plans.typeOf(call).equals("LIST")) {
@@ -212,11 +244,15 @@ final class Repairs {
             case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
             case ">> INT4 INT4" -> "a >> (b & 31)";
             case ">> INT8 INT8" -> "a >> (b & 63)";
-            // A numeric has a far wider range than the double that DuckDB makes of it.
             default ->
-                call.path("children").valueStream().map(kinds).anyMatch(Doubles.Kind.FLOAT::equals)
-                        ? Floats.repairOf(signatureOf(call))
-                        : null;
+                Floats.repairOf(
+                        signatureOf(call),
+                        call.path("children")
+                                .valueStream()
+                                .map(syntax::asWritten)
+                                .map(Repairs::typeOf)
+                                .toList(),
+                        call.path("children").valueStream().map(kinds).anyMatch(Doubles.Kind.FLOAT::equals));
         };
     }
 

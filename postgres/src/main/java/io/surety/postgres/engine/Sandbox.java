@@ -30,6 +30,7 @@ final class Sandbox implements AutoCloseable {
 
     private final Connection connection;
     private volatile @Nullable Statement running;
+    private Map<String, String> renamed = Map.of();
 
     /** What is done with a prepared statement. */
     interface Use<T> {
@@ -66,6 +67,11 @@ final class Sandbox implements AutoCloseable {
         return connection;
     }
 
+    /** By task, the views that cannot have its name. */
+    void rename(Map<String, String> views) {
+        renamed = views;
+    }
+
     /** Not for a client's SQL. */
     void execute(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
@@ -90,9 +96,12 @@ final class Sandbox implements AutoCloseable {
             throw Database.readOnly();
         }
         Plans.within(statements).forEach(Sandbox::requireKnownTable);
+        syntax.renameTables(renamed);
         Lengths.applyIn(syntax);
+        Constants.typeIn(syntax);
+        Meanings.nameCalls(syntax);
         Nesting.boundIn(syntax);
-        return syntax.spell();
+        return Repairs.withIntervalsDivided(syntax.spell(), this);
     }
 
     JsonNode syntax(String sql) throws SQLException {

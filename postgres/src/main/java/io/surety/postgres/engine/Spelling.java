@@ -14,6 +14,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Repairs the terms that make text or JSON of a value. Each repair is a template for {@link Syntax}, or null if none is needed. */
 record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> kinds) {
+    private static final String NUMERIC_ITEM = "pg_numeric_text(pg_item)";
+
     @Nullable
     String repairOfCast(JsonNode cast) {
         JsonNode from = Plans.fullTypeOf(cast.path("child"));
@@ -53,11 +55,16 @@ record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> k
     }
 
     /** In a plan, the macro array_to_string is a CASE. */
-    static @Nullable String repairOfJoinedArray(JsonNode choice) {
+    @Nullable
+    String repairOfJoinedArray(JsonNode choice) {
         JsonNode joining = choice.path("else_expr");
         JsonNode item = itemOf(Plans.fullTypeOf(joining.at("/children/0/child")));
         return is(joining, "name", "list_aggr") && !asText(item, "a").equals("a")
-                ? "array_to_string(" + each("a", asText(item, "pg_item")) + ", b)"
+                ? "array_to_string("
+                        + each(
+                                "a",
+                                hasNumerics(joining.at("/children/0/child")) ? NUMERIC_ITEM : asText(item, "pg_item"))
+                        + ", b)"
                 : null;
     }
 
@@ -68,7 +75,9 @@ record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> k
                         .definitionOf(term.path("index").asInt(0))
                 : term;
         int places = Plans.valueOf(Plans.uncast(made.at("/children/1"))).asInt(0);
-        if (!Plans.typeOf(term).equals("DOUBLE")) {
+        if (hasNumerics(term)) {
+            return "pg_enclosed('{', %s, '}')".formatted(each(value, "pg_item_text(" + NUMERIC_ITEM + ")"));
+        } else if (!Plans.typeOf(term).equals("DOUBLE")) {
             return asText(Plans.fullTypeOf(term), value);
         } else if (text(made, "name").matches("round|trunc") && places > 0) {
             return "printf('%%.%sf', %s + 0)".formatted(Math.min(places, Literals.MAX_DIGITS), value);
@@ -76,6 +85,10 @@ record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> k
         return kinds.apply(term) == Doubles.Kind.FLOAT
                 ? asText(Plans.fullTypeOf(term), value)
                 : "pg_numeric_text(" + value + ")";
+    }
+
+    private boolean hasNumerics(JsonNode list) {
+        return is(itemOf(Plans.fullTypeOf(list)), "id", "DOUBLE") && kinds.apply(list) != Doubles.Kind.FLOAT;
     }
 
     /** It leaves a value as it is if DuckDB would make the same text of it. */

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -108,8 +109,11 @@ final class Syntax {
                         .anyMatch(group -> is(group, "class", "CONSTANT")
                                 && group.path(PLACE).equals(term.path(PLACE)))
                 && operandOf(call).equals(operandOf(term))
+                && call.path("children").size() == term.path("children").size()
                 && columns.valueStream()
                         .filter(other -> other.path("class").equals(call.path("class"))
+                                && other.path("children").size()
+                                        == call.path("children").size()
                                 && other.path("function_name").equals(call.path("function_name")))
                         .allMatch(other ->
                                 areTwins(call, other) || !operandOf(other).equals(operandOf(call)));
@@ -131,16 +135,21 @@ final class Syntax {
         JsonNode columns = query.path("select_list");
         if (is(term, "class", "CONSTANT")) {
             int number = Plans.valueOf(term).asInt(0);
-            boolean hidden = columns.valueStream().limit(Math.max(0, number)).anyMatch(column -> is(column, "class", "STAR"));
+            boolean hidden =
+                    columns.valueStream().limit(Math.max(0, number)).anyMatch(column -> is(column, "class", "STAR"));
             return columns.path(hidden ? -1 : number - 1);
         } else if (term.path("column_names").size() != 1) {
             return term;
         }
         String name = Lengths.nameOf(term);
         boolean hidden = is(query.path("from_table"), "type", "JOIN")
-                && columns.valueStream().anyMatch(column -> !Plans.text(column, "relation_name").isEmpty());
+                && columns.valueStream()
+                        .anyMatch(column -> !Plans.text(column, "relation_name").isEmpty());
         return columns.valueStream()
-                .filter(column -> name.equalsIgnoreCase(is(column, "alias", "") && column.has("column_names") ? Lengths.nameOf(column) : Plans.text(column, "alias")))
+                .filter(column -> name.equalsIgnoreCase(
+                        is(column, "alias", "") && column.has("column_names")
+                                ? Lengths.nameOf(column)
+                                : Plans.text(column, "alias")))
                 .findFirst()
                 .orElse(hidden ? columns.path(-1) : term);
     }
@@ -215,7 +224,7 @@ final class Syntax {
 
     void replace(JsonNode term, String template, List<JsonNode> arguments) throws SQLException {
         ObjectNode node = (ObjectNode) term;
-        ObjectNode made = (ObjectNode) sandbox.syntax("select " + template).at("/statements/0/node/select_list/0");
+        ObjectNode made = parse(template);
         String alias = Plans.text(node, "alias");
         node.put("alias", "");
         Plans.within(made)
@@ -232,6 +241,40 @@ final class Syntax {
                     ((ObjectNode) part).removeAll().setAll((ObjectNode) given);
                 });
         node.removeAll().setAll(made).put("alias", alias);
+    }
+
+    ObjectNode parse(String term) throws SQLException {
+        return (ObjectNode) sandbox.syntax("select " + term).at("/statements/0/node/select_list/0");
+    }
+
+    /** Leaves alone a name that a common table has. */
+    void renameTables(Map<String, String> names) {
+        Set<String> common = Plans.within(tree)
+                .flatMap(query -> query.at("/cte_map/map").valueStream())
+                .map(entry -> Plans.text(entry, "key"))
+                .collect(Collectors.toSet());
+        Plans.within(tree).filter(table -> is(table, "type", "BASE_TABLE")).forEach(table -> {
+            String name = Plans.text(table, "table_name");
+            if (names.containsKey(name) && !common.contains(name)) {
+                ((ObjectNode) table).put("alias", nameOfTable(table)).put("table_name", names.get(name));
+            }
+        });
+    }
+
+    static String nameOfTable(JsonNode table) {
+        return Plans.text(table, is(table, "alias", "") ? "table_name" : "alias");
+    }
+
+    /** Names the column that a term gives, if it is selected with no name. */
+    @SuppressWarnings("ReferenceEquality")
+    void name(JsonNode term, String name) {
+        if (is(term, "alias", "") && selected().anyMatch(column -> column == term)) {
+            ((ObjectNode) term).put("alias", name);
+        }
+    }
+
+    Stream<JsonNode> selected() {
+        return Plans.within(tree).flatMap(node -> node.path("select_list").valueStream());
     }
 
     static String quoted(String name) {
@@ -265,7 +308,7 @@ final class Syntax {
     void selectFromTable(JsonNode table, String columns) throws SQLException {
         ObjectNode made =
                 sandbox.syntax("from (select " + columns + " from t)").withObject("/statements/0/node/from_table");
-        made.put("alias", Plans.text(table, is(table, "alias", "") ? "table_name" : "alias"));
+        made.put("alias", nameOfTable(table));
         made.withObject("/subquery/node/from_table").removeAll().setAll((ObjectNode) table);
         ((ObjectNode) table).removeAll().setAll(made);
     }

@@ -38,7 +38,7 @@ public record RemoteResults(Path socket) implements ResultSource {
     public static void serve(ServerSocketChannel socket, ResultSource source) {
         Acceptor.start("postgres-results", socket, (in, out) -> {
             try {
-                answer(Json.MAPPER.readValue(receive(in), Call.class), source, out);
+                answer(Json.MAPPER.readValue(receive(in), Call.class), source, in, out);
             } catch (SqlFailure failure) {
                 out.writeInt(FAILED);
                 out.writeUTF(failure.state().name());
@@ -47,7 +47,8 @@ public record RemoteResults(Path socket) implements ResultSource {
         });
     }
 
-    private static void answer(Call call, ResultSource source, DataOutputStream out) throws IOException {
+    private static void answer(Call call, ResultSource source, DataInputStream in, DataOutputStream out)
+            throws IOException {
         switch (call) {
             case Tables _ -> send(out, Json.MAPPER.writeValueAsBytes(source.tables()));
             case Find(TaskTable table) -> send(out, Json.MAPPER.writeValueAsBytes(source.find(table)));
@@ -57,6 +58,8 @@ public record RemoteResults(Path socket) implements ResultSource {
             }
             case Read(Task task, Slice slice) -> {
                 try (Lines lines = source.read(task, slice)) {
+                    // That ends a write which a scan has stopped reading.
+                    lines.whenDropped(() -> IOUtils.closeQuietly(in));
                     byte[] piece;
                     do {
                         piece = lines.next();

@@ -30,6 +30,9 @@ public interface ResultSource {
         /** Some whole lines, or none after the last. */
         byte[] next();
 
+        /** Has something run if the node needs the heap that the last lines take. */
+        default void whenDropped(Runnable letGo) {}
+
         /** Any thread may call it, to end a wait in {@link #next}. */
         @Override
         void close();

@@ -81,6 +81,12 @@ record GatewayResults(Gateway gateway) implements ResultSource {
     public Lines read(Task task, Slice slice) {
         return new Lines() {
             private volatile @Nullable Subscription subscription;
+            private Runnable letGo = () -> {};
+
+            @Override
+            public void whenDropped(Runnable action) {
+                letGo = action;
+            }
 
             @Override
             public byte[] next() {
@@ -104,6 +110,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
                                 new ResultQuery.Tracking(gateway.clusterId(), task.id(), false));
                         Subscription begun = await(gateway.subscribe(task.name(), query.inBackground()));
                         subscription = begun;
+                        var _ = begun.dropped().thenRun(letGo);
                         return await(begun.next());
                     } catch (ResultsGoneException gone) {
                         close();

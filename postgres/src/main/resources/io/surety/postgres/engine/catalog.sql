@@ -117,13 +117,15 @@ CREATE MACRO date_bin(width, moment, origin) AS pg_bin_like(coalesce(moment, ori
 CREATE MACRO pg_divisor(b) AS CASE WHEN b::double = 0 THEN error('division by zero') ELSE b END;
 CREATE MACRO "//"(a, b) AS system.main."//"(a, pg_divisor(b));
 CREATE MACRO "%"(a, b) AS system.main."%"(a, pg_divisor(b));
+CREATE MACRO pg_interval_over(a, b) AS a / pg_divisor(b)::double;
 CREATE MACRO mod(a, b) AS a % b;
 CREATE MACRO regexp_full_match(given, pattern) AS regexp_matches(given, pattern, 's');
 -- In a replacement \& is the match, and a backslash that escapes nothing stays.
 CREATE MACRO pg_replacement(given) AS list_aggr(list_transform(string_split(given, '\\'),
   lambda pg_part: replace(system.main.regexp_replace(pg_part, '\\([^1-9&]|$)', '\\\0', 'g'), '\&', '\0')), 'string_agg', '\\');
 CREATE MACRO regexp_replace(given, pattern, other) AS system.main.regexp_replace(given, pattern, pg_replacement(other), 's'),
-  (given, pattern, other, flags) AS system.main.regexp_replace(given, pattern, pg_replacement(other), 's' || flags);
+  (given, pattern, other, flags) AS system.main.regexp_replace(
+    given, if(regexp_matches(flags, '[nm]'), '(?m)', '') || pattern, pg_replacement(other), 's' || flags);
 CREATE MACRO pg_typeof(given) AS regexp_replace(replace(replace(replace(regexp_replace(lower(typeof(given)), 'decimal\(.*?\)', 'numeric'),
   'varchar', 'text'), 'double', 'double precision'), 'float', 'real'), '^(time|timestamp)(\[|$)', '\1 without time zone\2');
 CREATE MACRO "~*"(given, pattern) AS regexp_matches(given, pattern, 'si');
@@ -153,7 +155,6 @@ CREATE MACRO pg_year(given) AS CASE WHEN given = 0 THEN error('there is no year 
 CREATE MACRO pg_any(truths) AS list_contains(truths, true) OR (list_count(truths) < len(truths) AND NULL);
 
 -- For Spelling.java.
-CREATE MACRO pg_numeric_text(x) AS system.main.regexp_replace(x::text, '\.0$', '');
 CREATE MACRO pg_interval_text(x) AS regexp_replace(
   regexp_replace(replace(x::text, 'month', 'mon'), '-1 (year|mon|day)\b', '\&s', 'g'), '(-\d+ \w+ )(\d)', '\1+\2', 'g');
 CREATE MACRO pg_iso_time(x) AS regexp_replace(regexp_replace(x::text, ' ', 'T'), '[-+]\d\d$', '\&:00');
