@@ -181,6 +181,25 @@ class EarlyCloseTest {
 
     @Test
     void homesThatLeftBeforeOutageWasAddedAreNotWithheld() {
+        holdOnceHalfHaveLeft();
+
+        assertThat(silentHomes()).isEqualTo(100);
+    }
+
+    @Test
+    void oneThatComesOnAgainInAHoldAndIsThenCutOffKeepsItsBacklog() {
+        holdOnceHalfHaveLeft();
+        for (int second = 0; second < 15; second++) {
+            drain(slide(), slide() + 1, 500, 600);
+            run(1, 400);
+        }
+        assertThat(silentHomes()).isEqualTo(100);
+        long first = run(30, 400);
+
+        drain(first, slide(), 500, 600);
+    }
+
+    private void holdOnceHalfHaveLeft() {
         stream.limits.add(new Terms(slide() + 3, 0, Timing.of(PLUGS, null)));
         stream.host.await(partition.sync());
         run(10, HOMES);
@@ -189,8 +208,6 @@ class EarlyCloseTest {
         stream.host.await(partition.sync());
         run(35, 500);
         run(20, 400);
-
-        assertThat(silentHomes()).isEqualTo(100);
     }
 
     @Test

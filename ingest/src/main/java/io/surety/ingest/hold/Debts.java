@@ -31,7 +31,7 @@ public final class Debts {
 
     private final Second second;
     private final BitSet owing = new BitSet();
-    /** The keys that were due, and have not been silent for long enough to tell. */
+    /** The keys that were due, and have not been silent for long enough to tell, or were thought to have left. */
     private final BitSet undecided = new BitSet();
     /** Those that never skip, and have missed a reading in too short a gap to owe it. */
     private final BitSet lapsed = new BitSet();
@@ -58,10 +58,15 @@ public final class Debts {
         BitSet here = sightings.keysIn(second.slide);
         reported = here.cardinality();
         int ids = Math.min(rhythms.idLimit(), store.keys().idLimit());
+        long awaitedFrom = Math.clamp(rhythms.writtenOffThrough() + 1, second.since - Turnover.SECONDS, second.since);
         Long2IntOpenHashMap arrearsBySlide = new Long2IntOpenHashMap();
         for (int id = here.nextClearBit(0); id < ids; id = here.nextClearBit(id + 1)) {
             Rhythm rhythm = rhythms.of(id);
             if (!isDue(rhythms.lastSlide(id), rhythm)) {
+                continue;
+            }
+            boolean hadLeft = rhythms.lastSlide(id) + rhythm.longest() < awaitedFrom;
+            if (hadLeft && !store.keys().hasReadingPast(id, rhythms.through())) {
                 continue;
             }
             long oldest = Math.max(rhythms.through() + 1, second.slide - rhythm.tolerated());
@@ -70,8 +75,10 @@ public final class Debts {
             long dueAgain = Math.max(from + rhythm.tolerated(), second.slide + rhythm.longest() - 1);
             if (missed >= second.since) {
                 follow(new Gap(id, sightings.fingerprint(id, 1), from, rhythm), sightings);
-            } else if (missed > rhythms.writtenOffThrough()
-                    && from + rhythm.tolerated() <= second.fence
+            } else if (hadLeft) {
+                // It has come on again in an open second, which the rhythms have yet to learn.
+                undecided.set(id);
+            } else if (from + rhythm.tolerated() <= second.fence
                     && !mayHaveBeenRefused(from, second.slide)
                     && sightings.next(id, second.slide, dueAgain) > dueAgain) {
                 stopped.set(id);
@@ -144,10 +151,7 @@ public final class Debts {
     }
 
     private boolean isDue(long last, Rhythm rhythm) {
-        return last > second.knownAfter
-                && rhythm.isKept()
-                && last + rhythm.shortest() <= second.slide
-                && last + rhythm.longest() >= second.since - Turnover.SECONDS;
+        return last > second.knownAfter && rhythm.isKept() && last + rhythm.shortest() <= second.slide;
     }
 
     private boolean mayHaveBeenRefused(long first, long last) {

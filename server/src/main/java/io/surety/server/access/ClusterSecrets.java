@@ -115,7 +115,10 @@ public record ClusterSecrets(Path directory) {
         Authority.Identity authority = new Authority.Identity(
                 Files.readString(authorityFile()), Files.readString(directory.resolve(AUTHORITY_KEY)));
         write(node.resolve(NodeSecrets.AUTHORITY), authority.certificate);
-        write(node.resolve(NodeSecrets.TOKEN_HASHES), Files.readString(directory.resolve(NodeSecrets.TOKEN_HASHES)));
+        Path hashes = node.resolve(NodeSecrets.TOKEN_HASHES);
+        if (!Files.exists(hashes)) {
+            write(hashes, Files.readString(directory.resolve(NodeSecrets.TOKEN_HASHES)));
+        }
         writePair(
                 Authority.issue(authority, hosts, keys),
                 NodeSecrets.key(node, name),
