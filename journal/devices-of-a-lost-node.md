@@ -22,3 +22,17 @@ The test also found that a connection was awaited only in the first stream that 
 The fix still guessed, since the survivors do not know whose devices the lost node had. A cure needs each node to declare that beforehand, and such waits to close early under `keys: silent`. That was not tried. The code is in `3b4c92a0`.
 
 `LatecomersTest.aLostNodeDelaysNoResultThoughAHomeIsSwitchedOff` failed with it, by 8.3 s. The test above is marked, so J1 is open again.
+
+## Declaring the streams was not enough
+
+In `143ce025`, each node tells its peers which streams it has devices of, and only those streams wait when it is lost. It was tried in the simulation only.
+
+| the lost node had | outcome |
+| --- | --- |
+| a straggler that returns after 9 s | Nothing is refused, after a kill or a pause. |
+| no devices, and a home is switched off | No result waits. |
+| some devices, and a home is switched off | Eight results wait, the slowest for 8.0 s. |
+
+In a fleet over MQTT every node has devices, so the last row is the stall that had the first fix undone. It was not kept.
+
+The sessions cannot supply a finer fact: devices with their own times usually have none, and a session names no keys. Each node would have to declare its keys, and a partition wait only while one of those owes. That was not built. It would still wait for a device of that node which is switched off at that moment, since that looks like a straggler until one returns.

@@ -59,3 +59,7 @@ Bits would fill up in a large fleet, and never clear. The first table's first op
 **Left.** Clients past those 4,096 wait, and so do all if the control group is down too. The proof above covers the second case.
 
 **Tests.** `MqttSessionsTest.soIsACleanClientWithAnId` was marked, and passes. `SessionGroupsTest` has the map's side, and its bound.
+
+On five real nodes with two killed, 30 meters that had unreleased pulses started clean. Sixteen were welcomed at once, and the 14 whose groups were down in 3.4 to 5.4 s. After the nodes' return, none had a session at another node, and every new, equal pulse counted.
+
+**A tie.** A review asked about an owed ending whose CONNECT shares a millisecond with another connection's. The ending wins, and that connection is cut. Letting it lose would keep a session that its client may have ended. `SessionMachineTest.aLateCleanStartYieldsToALaterConnectionButWinsATie` pins that.

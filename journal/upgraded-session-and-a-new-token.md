@@ -14,4 +14,4 @@ Looking under each of the node's tokens at every CONNECT would cost a commit for
 
 **Left.** A device's first connection after the upgrade must still have its old token, since the old name is a digest of that.
 
-**Test.** `MqttTokensTest.itPassesToAnotherTokenAfterOneConnection`.
+**Test.** `MqttTokensTest.itPassesToAnotherTokenAfterOneConnection` fails if the connection stays in the old session. In the first script, all ten meters now keep their sessions and count exactly.

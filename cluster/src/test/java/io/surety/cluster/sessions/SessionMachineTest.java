@@ -226,6 +226,20 @@ class SessionMachineTest {
     }
 
     @Test
+    void aLateCleanStartYieldsToALaterConnectionButWinsATie() {
+        Open ending = new Open(new Connection(1, ++connections, 0), false, nowMs, nowMs);
+        Link later = new Link(1, HOUR_MS);
+        List<Long> given = times(later.publish(1, false));
+        take(new Open(later.connection, true, nowMs + 1, nowMs + 1));
+        assertThat(take(ending)).isEqualTo(Status.SUPERSEDED);
+
+        take(new Open(later.connection, true, nowMs, nowMs));
+        assertThat(take(ending)).isInstanceOf(Opened.class);
+        assertThat(later.publish(2, false)).isEqualTo(Status.SUPERSEDED);
+        assertThat(times(new Link(1, HOUR_MS).publish(1, true))).isEqualTo(given);
+    }
+
+    @Test
     void withNoWordItIsNew() {
         Link first = new Link(1, HOUR_MS);
         first.publish(1, false);
