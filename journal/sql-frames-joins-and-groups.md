@@ -21,6 +21,7 @@
 - Asking only for a join's latest row passed the marked tests, and would have missed the tester's alarms.
 - A range asked of a join went to both sides, so `WHERE home IN (SELECT home FROM brief)` refused a query of another task.
 - A time is noted where DuckDB compares it, which may be before a filter or another join. So a stated start overrides it, and so does a step that keeps the latest rows.
+- The marked copy of an `ORDER BY` name read the table's column where `* REPLACE` had given the name to another. Such an order gets no mark.
 - A start like `window_end::timestamp > t` did not cut a frame above it.
 
 **A further test of the clients** found six short answers in the code before this. They needed more:
@@ -32,4 +33,4 @@
 
 **Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
 
-**Test.** `ExpiredResultsTest`: its four marked tests pass, among about 90 new cases.
+**Test.** `ExpiredResultsTest`: its four marked tests pass, among about 100 new cases. Before the fix, 51 of them were not refused, and 4 were not answered rightly.

@@ -287,6 +287,7 @@ class ExpiredResultsTest extends Fixture {
             from loads, unnest(array[seen, window_end]) s(g) where load > 1.01 | 1618
             from (with m as (select date_trunc('day', window_end) as d from loads where odd group by 1) select 1 from m a full join m b using (d) full join m c using (d)) x | 1
             from (with m as (select window_end - row_number() over (order by window_end) * interval '1 s' as g from loads where load > 9) select 1 from m join (select g from m group by 1) b using (g)) x | 90
+            * 0 + max(home) from (select * replace (-home as home) from loads where window_end::timestamp > THEN::timestamp order by home desc limit 1) a | 0
             from loads having max(window_end) > '2020-01-01' | 900
             from (select home from loads group by 1 having max(load) > 5 and max(home) = 7) a | 1
             from (select load from loads where window_end > THEN order by window_end desc limit 500) a | 50

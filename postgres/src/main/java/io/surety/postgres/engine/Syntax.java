@@ -142,9 +142,14 @@ final class Syntax {
             return term;
         }
         String name = Lengths.nameOf(term);
-        boolean hidden = is(query.path("from_table"), "type", "JOIN")
-                && columns.valueStream()
-                        .anyMatch(column -> !Plans.text(column, "relation_name").isEmpty());
+        boolean joins = is(query.path("from_table"), "type", "JOIN");
+        boolean hidden = ownParts(columns)
+                .filter(star -> is(star, "class", "STAR"))
+                .anyMatch(star -> (joins && !is(star, "relation_name", ""))
+                        || star.path("columns").asBoolean(false)
+                        || star.path("replace_list").size()
+                                        + star.path("rename_list").size()
+                                > 0);
         return columns.valueStream()
                 .filter(column -> name.equalsIgnoreCase(
                         is(column, "alias", "") && column.has("column_names")
