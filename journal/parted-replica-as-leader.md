@@ -8,4 +8,4 @@
 
 **Fix.** That guard now asks whether the slides could still change. If the log has made them due and late, they cannot.
 
-**Tests.** `ReplicasAgreeTest.untilThenItKnowsThatTheyAreFinal` pins the bound. Only the audit reaches the guard, and only when the kill and the election fall that way, since today's code cannot make replicas part. With the fix that case passed 12 runs. That replica took over in two of them, but the logs do not show whether it was still behind.
+**Tests.** `ReplicasAgreeTest.untilThenItKnowsThatTheyAreFinal` pins the bound. It passes with the old guard too. `FinalSecondsTest` fails with that: it puts a partition's disks back to when its final seconds were still spilled. The audit reaches the guard only when the kill and the election fall that way, since today's code cannot make replicas part. With the fix that case passed 12 runs. That replica took over in two of them, but the logs do not show whether it was still behind.
