@@ -173,6 +173,10 @@ public final class Salvage {
         long whole = Math.min(closed, blocks.heldThrough(floor));
         progress.notice("From " + from.copy.name + ", " + title + " has its readings from "
                 + Instant.ofEpochSecond(floor) + " to " + Instant.ofEpochSecond(closed) + ".");
+        if (partition.flaw() != null) {
+            progress.notice("That copy " + partition.flaw() + ", so it lacks whatever was sent after its clock showed "
+                    + Instant.ofEpochMilli(partition.clockMs()) + ".");
+        }
         for (long hole = whole; hole < closed; hole = blocks.heldThrough(hole)) {
             long end = Math.min(closed, blocks.holeEnd(hole));
             progress.notice(

@@ -23,6 +23,9 @@ public final class Formats {
     /** The first with {@code KeyLeases}. */
     public static final int KEY_LEASES = 7;
 
+    /** The first version whose replicas check themselves against their leader. */
+    public static final int WITNESSES = 7;
+
     /** The first in which slides that are not held go to disk too, and the oldest have their {@code Headway}. */
     public static final int ANY_SPILLS = 6;
 

@@ -79,6 +79,22 @@ class StoredLogTest {
         Replay.check(stream, 0);
     }
 
+    /** Its key ids may name other keys at another replica, which must find that out before it uses them. */
+    @Test
+    void theFirstBatchAfterTheUpgradeFollowsAnOutcomeThatEveryReplicaCanCheck() throws IOException {
+        TestStream stream = backfilled();
+        List<byte[]> log = stream.groups.getFirst().log;
+        int before = log.size();
+
+        var _ = stream.send(TestStream.plugs(new long[] {stream.manualClockMs, 1, 1, 1}));
+
+        assertThat(log.stream().skip(before).map(entry -> Entry.decode(entry).commands()))
+                .filteredOn(commands -> commands.stream().anyMatch(Command.Ingest.class::isInstance))
+                .singleElement()
+                .matches(commands -> commands.getFirst() instanceof Command.Witness witness
+                        && witness.outcomes().getLast().index() > before);
+    }
+
     /** That build forgot a closed slide's loans, so the same allowance could be lent twice. */
     @Test
     void slidesThatClosedBeforeTheUpgradeLendNothing() throws IOException {

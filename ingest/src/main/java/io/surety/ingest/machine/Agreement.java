@@ -1,5 +1,6 @@
 package io.surety.ingest.machine;
 
+import io.surety.ingest.Formats;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Outcome;
 import io.surety.storage.block.BlockStore;
@@ -17,6 +18,7 @@ final class Agreement {
     private final BlockStore store;
     private final Deque<Outcome> recent = new ArrayDeque<>();
     private long toldThrough = Long.MIN_VALUE;
+    private boolean unchecked;
     private volatile @Nullable String flaw;
 
     Agreement(BlockStore store) {
@@ -24,7 +26,8 @@ final class Agreement {
     }
 
     /** How readings are laid out is left out, since release 0.3.0 could leave that unequal with no harm done. */
-    void note(long index, long savedRows) {
+    void note(long index, int version, long savedRows) {
+        unchecked = version < Formats.WITNESSES;
         long digest = 0;
         for (long part : new long[] {savedRows, store.floor(), store.keys().digest()}) {
             digest = HashCommon.murmurHash3(digest + part);
@@ -70,7 +73,12 @@ final class Agreement {
         return flaw;
     }
 
-    void restored() {
+    boolean isUnchecked() {
+        return unchecked;
+    }
+
+    void restored(int version) {
+        unchecked = version < Formats.WITNESSES;
         recent.clear();
     }
 }

@@ -81,7 +81,7 @@ final class EntryRunner {
             store.keys().freeThrough(store.floor());
         }
         early.forgetOld();
-        state.agreement.note(index, judge.savedInEntry());
+        state.agreement.note(index, entry.version(), judge.savedInEntry());
         return results;
     }
 

@@ -130,6 +130,11 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return state.agreement.testimony();
     }
 
+    /** Whether it is as an earlier release left it. Its key ids may then name other keys at other replicas. */
+    public boolean isUnchecked() {
+        return state.agreement.isUnchecked();
+    }
+
     @Override
     public @Nullable String flaw() {
         return state.agreement.flaw();

@@ -118,6 +118,6 @@ final class PartitionState {
             table.restore(in);
         }
         judge.followColumns();
-        agreement.restored();
+        agreement.restored(version);
     }
 }

@@ -109,6 +109,9 @@ public final class Partition {
 
     /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
+        if (machine.isUnchecked()) {
+            return sync().thenComposeAsync(_ -> ingest(batch, stamp), loop);
+        }
         return withClock((reply, clockMs) -> intake.accept(batch, context.nullable(), stamp, clockMs, reply));
     }
 

@@ -8,6 +8,7 @@ import io.surety.ingest.machine.PartitionMachine;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.SlideLog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A partition as a copied log leaves it, outside any cluster. */
 public final class ReplayedPartition {
@@ -29,6 +30,11 @@ public final class ReplayedPartition {
 
     public PartitionImage image() {
         return PartitionImage.of(machine);
+    }
+
+    /** Why it has left out the end of its log, or null. */
+    public @Nullable String flaw() {
+        return machine.flaw();
     }
 
     public long clockMs() {
