@@ -213,7 +213,7 @@ public final class Salvage {
         FeedId feed = FeedId.blocks(stream.id(), entry.number());
         SlideLog blocks = SlideLog.open(directory, FeedPaths.log(feed), loop);
         SlideLog spills = SlideLog.open(directory, FeedPaths.spills(feed), loop);
-        CopiedLog empty = new CopiedLog(Position.START, null, List.of());
+        CopiedLog empty = new CopiedLog(Position.START, null, new TreeMap<>());
         keep(stream, entry, new ReplayedPartition(stream.specOf(entry), empty, blocks, spills).image(), blocks, spills);
     }
 

@@ -113,7 +113,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     public static ControlState stateAfter(ControlState founding, CopiedLog log) {
         byte[] snapshot = log.state();
         ControlState state = snapshot == null ? founding : founding.apply(UPDATE_CODEC.read(open(snapshot)));
-        for (byte[] command : log.commands()) {
+        for (byte[] command : log.commands().values()) {
             ByteReader in = open(command);
             if (in.getByte() == UPDATE) {
                 ControlState.Update update = UPDATE_CODEC.read(in);

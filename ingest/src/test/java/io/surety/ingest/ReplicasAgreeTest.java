@@ -4,6 +4,8 @@ import static io.surety.ingest.DenseSecondsTest.SCHEMA;
 import static io.surety.ingest.DenseSecondsTest.batchOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.consensus.model.Position;
+import io.surety.consensus.store.CopiedLog;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.log.SentBatch;
@@ -15,10 +17,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's state follows from its log alone, and a replica that differs all the same does no harm. */
 class ReplicasAgreeTest implements PartitionListener {
@@ -32,6 +37,7 @@ class ReplicasAgreeTest implements PartitionListener {
     private long index;
     private int logs;
     private final List<SlideLog> blockLogs = new ArrayList<>();
+    private final SortedMap<Long, byte[]> replicasLog = new TreeMap<>();
     private final PartitionMachine leader = machine();
     private final PartitionMachine replica = machine();
 
@@ -119,6 +125,27 @@ class ReplicasAgreeTest implements PartitionListener {
         assertThat(replica.snapshot()).isNotDone();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a leader does not wait for others to apply an entry",
+            withExceptions = AssertionError.class)
+    void itsLeaderSavesNothingThatItLacks() {
+        aReplicaWhoseIdsNameOtherKeysStopsBeforeItSavesUnderThem();
+
+        assertThat(leader.store().looseRows()).isEqualTo(replica.store().looseRows());
+    }
+
+    @Test
+    void aCopyOfItsLogStopsThereToo() {
+        aReplicaWhoseIdsNameOtherKeysStopsBeforeItSavesUnderThem();
+        PartitionMachine copy = machine();
+
+        new CopiedLog(new Position(1, index), null, replicasLog).replayInto(copy);
+
+        assertThat(copy.flaw()).isEqualTo(replica.flaw());
+        assertThat(copy.store().looseRows()).isEqualTo(2);
+    }
+
     private void fillSeconds(int millisecond) {
         Random random = new Random(millisecond);
         for (long second = 5; second < 11; second++) {
@@ -165,8 +192,11 @@ class ReplicasAgreeTest implements PartitionListener {
                         Formats.VERSION, List.of(), false, room, commands, clockMs, floor, Long.MAX_VALUE, List.of())
                 .encode(0);
         index++;
-        for (PartitionMachine replica : replicas) {
-            replica.apply(index, entry);
+        for (PartitionMachine each : replicas) {
+            each.apply(index, entry);
+        }
+        if (List.of(replicas).contains(replica)) {
+            replicasLog.put(index, entry);
         }
     }
 

@@ -4,9 +4,8 @@ import io.surety.consensus.ReplicatedMachine;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Position;
 import io.surety.platform.Disk;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * would commit them.
  *
  * @param state null if the commands are the group's first
+ * @param commands by their indexes
  */
-public record CopiedLog(Position last, byte @Nullable [] state, List<byte[]> commands) {
+public record CopiedLog(Position last, byte @Nullable [] state, SortedMap<Long, byte[]> commands) {
     /** By group. */
     public static Map<String, CopiedLog> readAll(Disk disk) {
         Map<String, StoredGroup> groups = SnapshotFiles.readAll(disk);
@@ -37,14 +37,14 @@ public record CopiedLog(Position last, byte @Nullable [] state, List<byte[]> com
         if (state != null) {
             machine.restore(state);
         }
-        commands.forEach(command -> machine.apply(last.index(), command));
+        commands.forEach(machine::apply);
     }
 
     private static CopiedLog of(StoredGroup group) {
-        List<byte[]> commands = new ArrayList<>();
+        SortedMap<Long, byte[]> commands = new TreeMap<>();
         for (Entry entry : group.entries()) {
             if (entry.content() instanceof Entry.Command(byte[] command)) {
-                commands.add(command);
+                commands.put(entry.index(), command);
             }
         }
         return new CopiedLog(
