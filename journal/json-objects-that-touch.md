@@ -16,4 +16,4 @@
 
 **Test.** `RowShapesTest.indentedObjectsMayTouch` and `aCutLineHidesNoneThatAreIndentedFurther`.
 
-**Still open.** An independent test put blank lines between the indented rows, and the whole text again got one refusal, as in 0.3.0. `settle` and `followsCutLine` each look at the very next line. Both would have to pass over blank ones, and `settle` restore their line numbers. That was not tried. `norOneAboveRowsWithBlankLinesBetween` is expected to fail.
+**Blank lines.** An independent test put blank lines between the indented rows, and the whole text again got one refusal, as in 0.3.0. `settle` and `followsCutLine` each looked at the very next line. Both now pass over blank ones. Only their number is kept when a line is read again, so line numbers stay right and no memory grows with them. `norOneAboveRowsWithBlankLinesBetween` failed before, and `norDoManyWithBlankLinesAfterEachLine` adds other line ends, and valid JSON that is spaced so.

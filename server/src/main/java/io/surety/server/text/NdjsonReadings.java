@@ -49,6 +49,12 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     private int fed;
     private int end;
     private long line;
+    /** The last line before this one that is not blank. */
+    private long lineAbove;
+    /** Blank lines that follow this one in the input, but no longer in the buffer. */
+    private long blanksDropped;
+
+    private boolean blank;
     private boolean midLine;
     private int indent;
     private boolean opensValue;
@@ -77,6 +83,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     private byte @Nullable [] valueOrRow;
 
     private int valueOrRowIndent;
+    private long valueOrRowLine;
 
     NdjsonReadings(InputStream in, RowBuilder rows, int bufferBytes) {
         buffer = new byte[bufferBytes];
@@ -261,7 +268,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         boolean more;
         do {
             more = nextLine();
-            if (valueOrRow != null) {
+            if (valueOrRow != null && !blank) {
                 settle(valueOrRow);
             }
             if (skipping && indent <= rowIndent && TOUCHING.matcher(lineText()).lookingAt()) {
@@ -280,6 +287,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             if (awaitsValue && opensValue && followsCutLine()) {
                 valueOrRow = Arrays.copyOfRange(buffer, start, fed);
                 valueOrRowIndent = indent;
+                valueOrRowLine = line;
             }
         } while (skipping);
         hadToken = false;
@@ -304,8 +312,10 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         }
         skipping = false;
         unread(lastLine);
-        line -= 2;
+        long blanks = line - valueOrRowLine - 1;
+        line = valueOrRowLine - 1;
         var _ = nextLine();
+        blanksDropped = blanks;
     }
 
     /** Makes these bytes, and then the present line, the next to be read. */
@@ -326,7 +336,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
     private boolean followsCutLine() {
         return depth > 0
                 && arrayLine == 0
-                && rowLine == line - 1
+                && rowLine == lineAbove
                 && !parser.streamReadContext().inArray()
                 && looksWhole();
     }
@@ -365,11 +375,14 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         }
         fed = start + length;
         midLine = length > 0 && !ended;
-        line += continued ? 0 : 1;
+        lineAbove = blank ? lineAbove : line;
+        line += continued ? 0 : 1 + blanksDropped;
+        blanksDropped = 0;
         indent = 0;
         while (indent < length && (buffer[start + indent] == ' ' || buffer[start + indent] == '\t')) {
             indent++;
         }
+        blank = ended && indent == length - 1;
         opensValue = indent < length && (buffer[start + indent] == '{' || buffer[start + indent] == '[');
         return length > 0;
     }

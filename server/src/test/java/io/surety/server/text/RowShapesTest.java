@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every row gets a verdict, and none is saved as another reading than was meant. */
 class RowShapesTest {
@@ -77,10 +76,17 @@ class RowShapesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the very next line can show the cut", withExceptions = AssertionError.class)
     void norOneAboveRowsWithBlankLinesBetween() throws IOException {
         assertThat(read(NDJSON, "{'ts':\n" + " {'ts':1,'id':1,'load':1}\n\n".repeat(3)))
                 .containsExactly("invalid", "1000", "1000", "1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n\n", "\r\n \t\r\n\r\n", "\r\r"})
+    void norDoManyWithBlankLinesAfterEachLine(String end) throws IOException {
+        norDoManyWhereverTheBufferEnds(end);
+        assertThat(read(NDJSON, String.join(end, "{'ts':1,'id':1,'load':2,'was':", " {'ts':1,'id':1,'load':1}", "}")))
+                .containsExactly("2000");
     }
 
     @Test
