@@ -18,6 +18,9 @@ In a hold, the base moves every 10 s and the offset names the withheld keys. In 
 **Very many keys.** An offset is a Kafka record, so at first keys were left out beyond 500 kB, deflated: 130,000 random numbers are too many. `SpreadKeys` now cuts them into the offsets of further source partitions, and the task's own offset has their digest. Each part rides on a repeat of the result's last record, and is written only when the keys change.
 Without transactions, a crash can leave parts of two versions. Two alternating sets of parts would narrow that, but not close it. So the task's own offset stays as it was, and parts that do not match the digest are ignored: the restart then needs the base, as before.
 
-**Left.** That restart fails aloud if the base has expired. So does one while over 500 kB of keys are withheld, since the base then stands still while other rows change.
+**Left.** That restart fails aloud if the base has expired.
+
+**Very many withheld.** At first the base stood still while over 500 kB of keys were withheld, and a restart failed once it had expired. The offset now also names a later base, whose withheld keys are spread in the same way. They are written only when they change, and at most every 10 s. The earlier base stays in the offset, for when a crash has left the parts unmatched.
+Spreading all the topic's keys would have needed no new field. But they would be sorted and deflated again for each result with a new row, which could make a large source fall behind. `soDoesOneWithVeryManyWithheld` failed before.
 
 **Tests.** `ByRowTest.aRestartOverTheEndOfALongWindowNeedsNoExpiredResult`, `restartsGoOnAmidAFailureOrAHoldThatOutlastsRetention` and the seeded restarts. `soDoesOneWithVeryManyKeys` gave the restart only the last offset, and now gives it each partition's, as a worker does.

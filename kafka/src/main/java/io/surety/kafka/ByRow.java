@@ -110,13 +110,15 @@ final class ByRow implements Layout {
         }
     }
 
-    /** The topic has this result's rows, and the withheld ones. If those are too many to name, they follow from an earlier base. */
+    /** The topic has this result's rows, and the withheld ones. If those must be spread, the earlier base stays as a fallback. */
     private void rebase(long windowEnd) {
         rebaseAt = windowEnd + MOST_QUIET_SECONDS;
-        String keys = new TopicKeys(List.copyOf(withheld), last).pack();
+        // A result with rows gives a restart its last record. Without that, the keys are stored only when they change.
+        String keys = new TopicKeys(List.copyOf(withheld), rows.isEmpty() ? last : null).pack();
+        Base present = new Base(windowEnd, Long.toHexString(digest), keys, false);
         base = base == null || keys.length() <= SpreadKeys.PART_BYTES
-                ? new Base(windowEnd, Long.toHexString(digest), keys, false)
-                : new Base(base.windowEnd(), base.digest(), base.keys(), false);
+                ? present
+                : new Base(base.windowEnd(), base.digest(), base.keys(), false, TopicKeys.NONE, present);
     }
 
     /** For when the base may expire before there is another. */
@@ -127,7 +129,7 @@ final class ByRow implements Layout {
         Base old = base == null ? new Base(windowEnd, Long.toHexString(digest), TopicKeys.NONE, false) : base;
         base = keys.length() <= SpreadKeys.PART_BYTES
                 ? new Base(old.windowEnd(), old.digest(), keys, true)
-                : new Base(old.windowEnd(), old.digest(), old.keys(), false, keys);
+                : new Base(old.windowEnd(), old.digest(), old.keys(), false, keys, null);
     }
 
     private static long digestOf(@Nullable String row) {

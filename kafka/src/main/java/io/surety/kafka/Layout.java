@@ -16,10 +16,25 @@ interface Layout {
      * @param keys {@link TopicKeys} that the result may lack
      * @param hasAllKeys whether those are all that the topic has now, so that the result itself may expire
      * @param spreadKeys all that it has now, if they are needed and are too many for that; see {@link SpreadKeys}
+     * @param later a newer one whose keys are too many for an offset; null if there is none, or a part of them is lost
      */
-    record Base(long windowEnd, String digest, String keys, boolean hasAllKeys, String spreadKeys) {
+    record Base(
+            long windowEnd,
+            String digest,
+            String keys,
+            boolean hasAllKeys,
+            String spreadKeys,
+            @Nullable Base later) {
         Base(long windowEnd, String digest, String keys, boolean hasAllKeys) {
-            this(windowEnd, digest, keys, hasAllKeys, TopicKeys.NONE);
+            this(windowEnd, digest, keys, hasAllKeys, TopicKeys.NONE, null);
+        }
+
+        Base newest() {
+            return later == null ? this : later;
+        }
+
+        String keysToSpread() {
+            return later == null ? spreadKeys : later.keys;
         }
 
         boolean mayExpire() {
@@ -27,7 +42,7 @@ interface Layout {
         }
 
         TopicKeys knownKeys() {
-            return TopicKeys.unpack(spreadKeys.isEmpty() ? keys : spreadKeys);
+            return TopicKeys.unpack(spreadKeys.isEmpty() ? newest().keys : spreadKeys);
         }
     }
 

@@ -19,6 +19,9 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
     private static final String KEYS = "keys";
     private static final String HAS_ALL_KEYS = "has_all_keys";
     private static final String SPREAD_KEYS = "spread_keys";
+    private static final String LATER_BASE = "later_base";
+    private static final String LATER_DIGEST = "later_digest";
+    private static final String LATER_KEYS = "later_keys";
 
     static SourceOffset of(OffsetStorageReader offsets, Settings settings) {
         Map<String, Object> stored = offsets.offset(Map.of(SuretySourceTask.TASK, settings.task()));
@@ -41,7 +44,14 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
                         stored.getOrDefault(BASE_DIGEST, "").toString(),
                         stored.getOrDefault(KEYS, TopicKeys.NONE).toString(),
                         stored.getOrDefault(HAS_ALL_KEYS, false).equals(true),
-                        SpreadKeys.read(offsets, settings.task(), stored.get(SPREAD_KEYS))));
+                        SpreadKeys.read(offsets, settings.task(), stored.get(SPREAD_KEYS)),
+                        laterBaseIn(stored, SpreadKeys.read(offsets, settings.task(), stored.get(LATER_KEYS)))));
+    }
+
+    private static Layout.@Nullable Base laterBaseIn(Map<String, Object> stored, String keys) {
+        return !keys.isEmpty() && stored.get(LATER_BASE) instanceof Number windowEnd
+                ? new Layout.Base(windowEnd.longValue(), String.valueOf(stored.get(LATER_DIGEST)), keys, false)
+                : null;
     }
 
     Map<String, Object> toMap(String topic) {
@@ -58,6 +68,12 @@ record SourceOffset(@Nullable Long from, @Nullable String taskId, Layout.@Nullab
             fields.put(HAS_ALL_KEYS, base.hasAllKeys());
             if (!base.spreadKeys().isEmpty()) {
                 fields.put(SPREAD_KEYS, SpreadKeys.digestOf(base.spreadKeys()));
+            }
+            Layout.Base later = base.later();
+            if (later != null) {
+                fields.put(LATER_BASE, later.windowEnd());
+                fields.put(LATER_DIGEST, later.digest());
+                fields.put(LATER_KEYS, SpreadKeys.digestOf(later.keys()));
             }
         }
         return fields;

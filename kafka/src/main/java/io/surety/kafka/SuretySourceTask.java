@@ -121,7 +121,7 @@ public final class SuretySourceTask extends SourceTask {
         try {
             if (base != null) {
                 try {
-                    followFrom(settings, cluster, base, base.windowEnd());
+                    followFrom(settings, cluster, base, base.newest().windowEnd());
                 } catch (SuretyException e) {
                     if (e.code() != ErrorCode.GONE || !base.mayExpire() || hasWritten) {
                         throw e;
@@ -252,9 +252,9 @@ public final class SuretySourceTask extends SourceTask {
         Layout.Base base = layout.base();
         if (written != null
                 && base != null
-                && base.windowEnd() == written.windowEnd()
-                && !base.digest().equals(written.digest())) {
-            throw new ConnectException("the result at " + base.windowEnd()
+                && base.newest().windowEnd() == written.newest().windowEnd()
+                && !base.newest().digest().equals(written.newest().digest())) {
+            throw new ConnectException("the result at " + base.newest().windowEnd()
                     + " is not the one that the topic got, as after going back to copied"
                     + " directories. To go on, empty the topic and reset the connector's offset.");
         }
@@ -267,8 +267,8 @@ public final class SuretySourceTask extends SourceTask {
         for (Layout.Item item : items.subList(0, items.size() - 1)) {
             records.add(recordOf(settings, item, partition, begun));
         }
-        if (base != null && !base.spreadKeys().equals(spreadKeys)) {
-            spreadKeys = base.spreadKeys();
+        if (base != null && !base.keysToSpread().equals(spreadKeys)) {
+            spreadKeys = base.keysToSpread();
             // Each offset needs a record, and the last can be repeated.
             SpreadKeys.offsetsOf(settings.task(), spreadKeys)
                     .forEach((part, keys) -> records.add(recordOf(settings, items.getLast(), part, keys)));

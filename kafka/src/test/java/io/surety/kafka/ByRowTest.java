@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The source's records by row, at a node with a script of results. */
@@ -197,14 +196,27 @@ class ByRowTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the base stands still while they are withheld", withExceptions = ConnectException.class)
     void soDoesOneWithVeryManyWithheld() throws InterruptedException {
         Map<Integer, Integer> loads = new HashMap<>();
         new Random(1).ints(130_000, 10, Integer.MAX_VALUE).forEach(home -> loads.put(home, 1));
         results = between(complete(loads), new Result(Map.of(1, 12), loads.keySet()));
         written = recordsThrough(50);
         oldest = 30;
-        assertThat(run(new HashMap<>(written.getLast().sourceOffset()))).hasSizeGreaterThan(loads.size());
+        Map<String, Object> offset = new HashMap<>(written.getLast().sourceOffset());
+        List<SourceRecord> rest = run(offset);
+        assertThat(rest).hasSizeGreaterThan(loads.size());
+        assertThat(compacted(Stream.concat(written.stream(), rest.stream()).toList()))
+                .containsExactlyInAnyOrder("1=12", "9=90");
+        assertThat(written.subList(loads.size(), written.size()))
+                .allMatch(record -> record.sourceOffset().toString().length() < 600_000)
+                .filteredOn(record -> record.sourcePartition().containsKey(SpreadKeys.PART))
+                .as("the keys, stored once")
+                .hasSize(2);
+
+        written = written.subList(0, loads.size());
+        assertThatThrownBy(() -> run(offset)).as("with the keys missing").isInstanceOf(ConnectException.class);
+        oldest = 0;
+        assertThat(run(offset)).as("and the earlier base retained").hasSizeGreaterThan(loads.size());
     }
 
     private List<SourceRecord> recordsThrough(long lastFrom) throws InterruptedException {
