@@ -17,7 +17,7 @@ An independent test of [the fix for wrapped numbers](sink-converted-values.md) s
 
 **Cost.** A record with a cast value is parsed once more under another maker's transform; not measured.
 
-**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side. `...RenamesAndChangesIt` is expected to fail.
+**Tests.** In `ConversionTest`, `aNestedFieldIsIgnoredThoughItHasAColumnsName` and `anotherMakersTransformRefusesNoRecordForAnIgnoredField` failed before. `aWrappedNumberIsRefusedThoughAnotherMakersTransformMovesOrChangesIt` guards the other side. `...RenamesAndChangesIt` was marked until the last section's fix.
 
 ## Asking the transform
 
@@ -30,3 +30,15 @@ The other values are a very large number and its negative. On paper, a small one
 **Cost.** Up to 16 more runs for such a record, and one more private part of Connect.
 
 **Tests.** `ConversionTest.anIgnoredFieldThatWrapsToARenamedColumnsValueRefusesNothing`, which now has a transform in place of its fixed result, `norDoesOneWithItsName`, and `SinkIT.anotherMakersTransformIsTriedBeforeACastValueRefusesARecord`.
+
+## A value that is renamed and changed
+
+The choice above was reversed. It saved a wrong value in silence, to spare a transform from seeing a record twice. But Connect itself gives it records again after every crash.
+
+If a column has a value that no field of its name had, `Trial.moves` now tries each wrapped or cast field. Here the burden is the other way round: the record is refused only if a column is shown to follow the field. A transform that adds the present time changes its column at every run, so the record's own bytes are run last, and must give the first value again. A third, modest number is for a transform that throws on the large ones.
+
+**Still open.** A number that was only rounded to a float is not tried. `2.10` counts as rounded, and a transform that turns it into `cold`, or nanoseconds into milliseconds, follows that field and yet is right. Telling those from harm needs a run with the true value, which the converter cannot make. `soIsOneThatIsRoundedToAFloat` is marked. At most eight fields of a record are tried.
+
+**Cost.** A feed with a bare 20-digit number, whose transform renames or computes a column, runs its transforms four or five times for each record. A transform that numbers records then leaves gaps. Not measured.
+
+**Tests.** `...RenamesAndChangesIt` now has a transform in place of its fixed result. `aColumnThatIsComputedFromOtherThingsRefusesNothing` guards the other side, with a clock that ticks between any two runs.

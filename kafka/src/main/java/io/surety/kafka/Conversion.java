@@ -119,12 +119,25 @@ final class Conversion {
                 if (origin.test(misfit)
                         && wouldHarm(misfit, column, stream)
                         && !trial.leaves(own, misfit, other -> origins.hasSame(column.name(), other))) {
-                    throw refusal(
-                            "the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
-                                    .formatted(misfit.sent(), misfit.place().field(), misfit.made()));
+                    throw misread(misfit);
                 }
             }
         }
+        List<String> computed = columns.stream()
+                .map(Column::name)
+                .filter(column -> !origins.untracedIn(column).isEmpty())
+                .toList();
+        for (OwnJson.Value misfit : misfits) {
+            // Nothing tells whether a float's last digits matter once a transform has worked on it.
+            if (misfit.rounding() == null && trial.moves(own, misfit, computed, origins)) {
+                throw misread(misfit);
+            }
+        }
+    }
+
+    private static SuretyException misread(OwnJson.Value misfit) {
+        return refusal("the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
+                .formatted(misfit.sent(), misfit.place().field(), misfit.made()));
     }
 
     /** The loss of digits that the column would drop does no harm. */

@@ -65,9 +65,9 @@ final class Defaults {
             own = OwnJson.of(bytes, stages.value().parsing());
             // A transform may have moved or renamed the field, which matters only if some default was put in.
             lacksNothing = own != null && own.hasSchema() && !own.needsDefault();
-            if (stages.keepNulls() && own != null && own.needsDefault()) {
+            if (stages.keepNulls() && !lacksNothing) {
                 // Another maker's transform may ignore the setting.
-                withoutDefaults = new Trial(record, rerun).resultOf(own.withoutDefaults());
+                withoutDefaults = new Trial(record, rerun).resultOf(bytes, Undefaulted::of);
             }
         }
         if (stages.keepNulls()) {

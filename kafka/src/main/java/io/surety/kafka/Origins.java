@@ -33,11 +33,23 @@ final class Origins {
         // No setting says what another maker's transform moves. So a column's value is traced to a field with its name
         // and that value or, if there is none, to any with either.
         Set<String> held = textsOf(after, placed);
-        Set<String> untraced = new HashSet<>(held);
-        untraced.removeAll(textsOf(before, named));
+        Set<String> untraced = untracedIn(column);
         return value -> named.test(value)
                 ? held.contains(value.madeText()) || !untraced.isEmpty()
                 : untraced.contains(value.madeText());
+    }
+
+    /** The values that another maker's transform gave a column, and that no field with its name had. */
+    Set<String> untracedIn(String column) {
+        if (after == null) {
+            return Set.of();
+        }
+        Predicate<String> leadsThere = leadsTo(column);
+        Set<String> untraced =
+                new HashSet<>(textsOf(after, value -> value.place().allFieldsAre(leadsThere)));
+        untraced.removeAll(
+                textsOf(before, value -> leadsThere.test(value.place().field())));
+        return untraced;
     }
 
     /** Whether another result of the transforms has the same values for a column. */

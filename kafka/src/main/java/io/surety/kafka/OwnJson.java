@@ -134,20 +134,6 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
         return leaves().stream().map(Leaf::toValue).toList();
     }
 
-    /** Its bytes, with no default for an optional field in its envelope. */
-    byte[] withoutDefaults() {
-        JsonNode copy = whole.deepCopy();
-        dropDefaults(copy.path("schema"));
-        return EXACT.writeValueAsBytes(copy);
-    }
-
-    private static void dropDefaults(JsonNode schema) {
-        if (schema instanceof ObjectNode object && object.path("optional").asBoolean(false)) {
-            object.remove("default");
-        }
-        schema.forEach(OwnJson::dropDefaults);
-    }
-
     /** Its bytes, with another value wherever a field of that name has this one. */
     byte[] replacing(Value old, Object other) {
         return EXACT.writeValueAsBytes(replaced("", whole.deepCopy(), old, EXACT.valueToTree(other)));

@@ -4,6 +4,7 @@ import static io.surety.kafka.Internals.fieldOf;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -13,22 +14,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A connector's converters and transforms, to learn what they would make of a record with another value. */
 interface Rerun {
-    Rerun NONE = (_, _) -> null;
+    Rerun NONE = (_, _, _) -> null;
 
-    /** Null if they drop it. */
+    /**
+     * Null if they drop it.
+     *
+     * @param edit comes between the converter and the transforms, and gives null to spare those
+     */
     @Nullable
-    SinkRecord with(SinkRecord record, byte[] value) throws ReflectiveOperationException;
+    SinkRecord with(SinkRecord record, byte[] value, Function<SchemaAndValue, @Nullable SchemaAndValue> edit)
+            throws ReflectiveOperationException;
 
     static Rerun of(SinkTaskContext context) {
-        Rerun rerun = Internals.orWarn("a cast value can refuse a record though the stream ignores it", () -> {
+        Rerun rerun = Internals.orWarn("the sink cannot check another maker's transform", () -> {
             Converter keys = (Converter) fieldOf(context.errantRecordReporter(), "keyConverter");
             Converter values = (Converter) fieldOf(context.errantRecordReporter(), "valueConverter");
             Object chain = fieldOf(fieldOf(context, "sinkTask"), "transformationChain");
             List<?> stages = (List<?>) fieldOf(chain, "transformationStages");
-            return (record, bytes) -> {
+            return (record, bytes, edit) -> {
                 String topic = record.originalTopic();
                 SchemaAndValue key = keys.toConnectData(topic, Originals.keyOf(record));
-                SchemaAndValue value = values.toConnectData(topic, bytes);
+                SchemaAndValue value = edit.apply(values.toConnectData(topic, bytes));
+                if (value == null) {
+                    return null;
+                }
                 return through(
                         stages,
                         record.newRecord(

@@ -1,22 +1,27 @@
 package io.surety.kafka;
 
 import static io.surety.kafka.Sink.bytes;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
+import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -314,12 +319,34 @@ class ConversionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "neither its name nor its value tells it from an ignored field",
-            withExceptions = AssertionError.class)
     void aWrappedNumberIsRefusedThoughAnotherMakersTransformRenamesAndChangesIt() {
-        assertThat(afterAnotherMakers("{'ts':1,'dev':'a','mw':18446744073709556616}", ROW).saved)
+        String sent = "{'ts':1,'dev':'a','mw':18446744073709556616}";
+        assertThat(withLoadOf(sent, fields -> (Long) fields.get("mw") / 1000).saved)
                 .isEmpty();
+        assertThat(withLoadOf(sent, fields -> Math.multiplyExact((Long) fields.get("mw"), 1000)).letters)
+                .singleElement()
+                .asString()
+                .contains("in the field mw as 5000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a harmless rounding looks the same", withExceptions = AssertionError.class)
+    void soIsOneThatIsRoundedToAFloat() {
+        String sent = "{'ts':1,'dev':'a','w':9007199254740993.0}";
+        assertThat(withLoadOf(sent, fields -> -((Double) fields.get("w")).longValue()).saved)
+                .isEmpty();
+    }
+
+    @Test
+    void aColumnThatIsComputedFromOtherThingsRefusesNothing() {
+        String sent = "{'ts':1,'dev':'a','mw':7000,'sim':89490200001234567890}";
+        assertThat(withLoadOf(sent, fields -> (Long) fields.get("mw") / 1000).saved)
+                .containsExactly("a@1000=7");
+        for (int runsPerTick : List.of(1, 2, 3, 4, 5)) {
+            AtomicLong runs = new AtomicLong();
+            assertThat(withLoadOf(sent, _ -> runs.getAndIncrement() / runsPerTick).saved)
+                    .containsExactly("a@1000=0");
+        }
     }
 
     @Test
@@ -353,23 +380,55 @@ class ConversionTest {
 
     @Test
     void aTransformThatIgnoresTheSettingForNullsFillsNoneIn() {
-        Map<String, String> real = json("transforms", "t", "transforms.t.type", ReplaceField.Value.class.getName());
-        Map<String, String> said = toldToKeepNulls();
-        Sink sink = new Sink(
-                TABLE, said, (_, bytes) -> transformed(real, null, new String(bytes, UTF_8).replace('"', '\'')));
-        sink.put(
-                transformed(real, null, withDefaults("null", "7")), transformed(real, null, withDefaults("7", "null")));
-        assertThat(sink.saved).containsExactly("a@1000=deleted", "a@1000=7");
+        assertThat(behindAFillingTransform(toldToKeepNulls(), UTF_8)).containsExactly("a@1000=deleted", "a@1000=7");
     }
 
     @Test
-    @ExpectedToFail(value = "its schema is not in its bytes", withExceptions = AssertionError.class)
     void norDoesItInBinaryData() {
         Map<String, String> said = toldToKeepNulls();
         said.put("value.converter", "com.example.Avro");
-        SchemaAndValue filled = convert(Map.of(), "value", withDefaults("null", "1"));
-        assertThat(new Sink(STREAM, said).put(Sink.record(null, new byte[5], SchemaAndValue.NULL, filled, 0)).saved)
-                .isEmpty();
+        // It begins with a zero, as what a schema registry frames does, so only its converter reads it.
+        assertThat(behindAFillingTransform(said, UTF_16BE)).containsExactly("a@1000=deleted", "a@1000=7");
+    }
+
+    /** What is saved of a null, and of a value that equals the default. */
+    private static List<String> behindAFillingTransform(Map<String, String> settings, Charset encoding) {
+        Function<byte[], SchemaAndValue> converter =
+                bytes -> convert(settings, "value", new String(bytes, encoding).replace('"', '\''));
+        try (ReplaceField<SinkRecord> filling = new ReplaceField.Value<>()) {
+            filling.configure(Map.of());
+            BiFunction<byte[], SchemaAndValue, SinkRecord> transform = (bytes, value) -> {
+                Converted whole = (Converted) Sink.record(null, bytes, SchemaAndValue.NULL, value, 0);
+                return new Converted(whole.context(), filling.apply(whole));
+            };
+            Sink sink = new Sink(TABLE, settings, (_, bytes, edit) -> {
+                SchemaAndValue value = edit.apply(converter.apply(bytes));
+                return value == null ? null : transform.apply(bytes, value);
+            });
+            for (String value : List.of(withDefaults("null", "7"), withDefaults("7", "null"))) {
+                byte[] bytes = value.replace('\'', '"').getBytes(encoding);
+                sink.put(transform.apply(bytes, converter.apply(bytes)));
+            }
+            return sink.saved;
+        }
+    }
+
+    @Test
+    void defaultsAreTakenOutAtAnyDepth() {
+        Schema inner = SchemaBuilder.struct()
+                .field("n", SchemaBuilder.int64().optional().defaultValue(7L).build())
+                .build();
+        Schema outer = SchemaBuilder.map(
+                        Schema.STRING_SCHEMA, SchemaBuilder.array(inner).build())
+                .build();
+        Struct item = new Struct(inner);
+        SchemaAndValue given = new SchemaAndValue(outer, Map.of("k", List.of(item)));
+        SchemaAndValue copy = Undefaulted.of(given);
+        ConnectSchema.validateValue(copy.schema(), copy.value());
+        assertThat(copy.schema().valueSchema().valueSchema().field("n").schema().defaultValue())
+                .isNull();
+        item.put("n", 7L);
+        assertThat(Undefaulted.of(given)).isNull();
     }
 
     private static Map<String, String> toldToKeepNulls() {
@@ -416,7 +475,7 @@ class ConversionTest {
                     new SchemaAndValue(null, Map.of("ts", 1, "dev", "a", "load", load.apply(fields))),
                     2000);
         };
-        return new Sink(STREAM, settings, (_, bytes) -> stages.apply(bytes)).put(stages.apply(bytes(sent)));
+        return new Sink(STREAM, settings, (_, bytes, _) -> stages.apply(bytes)).put(stages.apply(bytes(sent)));
     }
 
     private static Sink afterAnotherMakers(String sent, String result) {
