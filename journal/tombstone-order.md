@@ -76,3 +76,18 @@ We had reasoned that a task which has forgotten does what 0.3.0 does. That was w
 **Left to try** is still to let the table decide.
 
 **Tests.** `TombstoneOrderTest.aTombstoneThatIsLastByTimeAndOffsetDeletes` failed in all four cases with the copy. The two seeded tests, `aKeyCanGetItsValueBackWithinTheSecond` and both of `SinkIT.aTombstoneAndItsRowsKeepTheirOrder*` are expected to fail. The seeded tests' table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends. A reviewer called that weaker, so `orGetAnotherValue`, also expected to fail, keeps the old demand.
+
+## Why the offset is not the missing fact
+
+Letting the table decide was worked out on paper, and not built. A newly saved change would withdraw the key's changes that have a lower offset and a later time. Those lie in open seconds, so no result has used them. Their identities would stay in the blocks, so a resend would still be a `duplicate`. That needs no copy, and no memory in the task.
+
+But the offset does not say what the producer meant. Take a tombstone at 2.5 s, and then a row dated 2 s in a record of 2.6 s.
+
+| history | the right table |
+| --- | --- |
+| The key was written again at 2.6 s, by a producer that cuts times to the second. | It has the row. |
+| The row was written at 2.0 s. Its first send was lost, and it was sent again after the deletion. | It has none, since "a resend never overwrites a later change". |
+
+Bytes, timestamps, offsets and verdicts are the same in both. The other direction is no better: a row dated 3 s, and then a tombstone at 2.6 s, is a rounded time or a planned change. Withdrawing a planned change would lose an acknowledged row, and refusing it would refuse a documented use. What is missing is how exact the producer's times are, which only its user can declare.
+
+**Left to try**, as a feature: a table that is declared to go by the order of its partition. A split's child rebuilds its blocks from the table's rows, so it would have to be given the withdrawn ones too.
