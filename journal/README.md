@@ -583,3 +583,24 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [What the later fixes cost](second-fixes-of-0.3.md)
 - [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)
 - [The port's repairs broke series, decays and groups of newest rows](sql-repairs-that-broke-queries.md)
+- [A ticketed `close` acted twice](close-that-sealed-twice.md)
+- [The delays of large runs, scaled down](delays-at-scale-traced.md)
+- [One empty disk gave false gaps, long after a removal](false-gap-after-a-removal.md)
+- [A home that had been written off lost its next backlog](homes-that-were-written-off.md)
+- [A split took one text key for another](keys-that-route-alike.md)
+- [A large second between two steps ran a node out of heap](large-seconds-between-steps.md)
+- [A node that came back with less heap still ran out of it](one-heap-for-all-that-catch-up.md)
+- [One lost batch stops exact results](one-lost-batch.md)
+- [The command line of 0.3.0 restored a newer backup wrongly](restore-by-an-old-command.md)
+- [A second certificate could bring a revoked token back](revoked-token-came-back.md)
+- [Salvaging sound replicas counted readings under other keys](salvage-of-replicas-that-differ.md)
+- [A second lagging survivor's lost seconds had no `gap`](second-lagging-survivor.md)
+- [Frames, joins and groups reached expired results with no error](sql-frames-joins-and-groups.md)
+- [The SQL port hid tasks that differ in case, and kept a dropped scan's line](sql-namesakes-and-dropped-scans.md)
+- [Reals, sums and constants differed from PostgreSQL's](sql-reals-sums-and-constants.md)
+- [A new stream hid a task that was being read](stream-that-hid-a-task.md)
+- [A join went on without its table's lost change, and said nothing](table-in-doubt.md)
+- [The dry run left out the heap of an index](the-heap-of-an-index.md)
+- [A session of 0.3.0 was lost at the next change of token](upgraded-session-and-a-new-token.md)
+- [A webhook's generation fell after going back to copies](webhook-generation-went-back.md)
+- [Wrong rows of 0.3.0 stayed in their readers' windows](wrong-rows-in-a-window.md)
