@@ -50,6 +50,8 @@ In a new era the group forgets every message, whatever its id or flag. Otherwise
 
 **Left.** A return to block snapshots, or to copies that 0.3.0 made, is seen only if the operator breaks the seal.
 
+An independent test of this fix found two faults. A return to the *original* directories, after a run on copies, is not seen either, so the manual now asks for the step every time. And that step was `mkdir -p DIR/seal/broken`: run as root, it kept every node from starting, since a user cannot move root's directory. It is now a plain file at the top.
+
 **Tests.** In `SessionGroupsTest`, the three marked cases now pass, as cases of `aResendIsKnownAfterAllRestart` and `aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten`. The test that demanded the flag after a restart went with its rule. `aResendIsKnownAfterAllNodesMoveToCopiesAtOnce` is marked, for the cost. `HostDiskTest` tries the seal with a real `cp -a`. The model fails with `AN_OLD_SESSION_IS_TRUSTED`.
 
 With the era ignored, the cases of going back fail. On real nodes, all 30 new pulses count after copies and after a removal, and six resends count once each after a restart.

@@ -13,8 +13,12 @@ record Seal(Disk disk, Path root) {
     private static final String FOLDER = "seal";
     private static final String UNNAMED = "seal.new";
 
+    /** An operator's word that the directory has gone back. It is a plain file at the top, which a node can move even if root made it. */
+    private static final String BROKEN = "seal.broken";
+
     boolean isBroken() {
-        return disk.list(FOLDER).stream().anyMatch(name -> !name.equals(identityOf(FOLDER + "/" + name)));
+        return isDeclaredBroken()
+                || disk.list(FOLDER).stream().anyMatch(name -> !name.equals(identityOf(FOLDER + "/" + name)));
     }
 
     /** It takes a new file, since a copy that is put back over the directory would leave the old one in place. */
@@ -23,11 +27,20 @@ record Seal(Disk disk, Path root) {
         disk.delete(UNNAMED);
         disk.open(UNNAMED).close();
         disk.move(UNNAMED, FOLDER + "/" + identityOf(UNNAMED));
-        for (String name : earlier) {
-            // Unlike a deletion, a move outlasts a loss of power.
-            disk.move(FOLDER + "/" + name, UNNAMED);
-            disk.delete(UNNAMED);
+        earlier.forEach(name -> discard(FOLDER + "/" + name));
+        if (isDeclaredBroken()) {
+            discard(BROKEN);
         }
+    }
+
+    private boolean isDeclaredBroken() {
+        return Files.exists(root.resolve(BROKEN));
+    }
+
+    /** Unlike a deletion, a move outlasts a loss of power. */
+    private void discard(String path) {
+        disk.move(path, UNNAMED);
+        disk.delete(UNNAMED);
     }
 
     private String identityOf(String path) {

@@ -70,7 +70,7 @@ class HostDiskTest {
 
         HostDisk renamed = new HostDisk(Files.move(top.resolve("original"), top.resolve("renamed")), Runnable::run);
         assertThat(renamed.isCopy()).isFalse();
-        Files.createDirectories(top.resolve("renamed/seal/broken"));
+        Files.createFile(top.resolve("renamed/seal.broken"));
         assertThat(renamed.isCopy()).isTrue();
         renamed.seal();
         assertThat(renamed.isCopy()).isFalse();
