@@ -29,7 +29,13 @@
 - A condition on a group's `max(window_end)` asks for its range. So `HAVING max(window_end) < t`, which lost keys that had expired whole, is refused.
 - The run notes the times that `ORDER BY ... DESC LIMIT n` keeps. An aggregate over fewer than n such rows is refused. In a listing, a `lag` of one row is left alone, since its null shows.
 
-**Still open.** The same rows picked by `row_number() <= n` are added up though fewer are retained. `ExpiredResultsTest` marks it.
+**An independent test of this fix** found both refusals and short answers.
+- Frames were told apart by the type of their order, so one's cut was blamed on another. A plan now has each one's number.
+- A partition by day asked for the whole day, even for a `lag` or the last row. A frame that a `LIMIT` had cut was blamed on expiry.
+- A label or `IS NOT NULL` counted as a value that picks rows, and `>= (SELECT min(window_end) ...)` as no start.
+- Any descending `LIMIT` was taken to keep only the latest row, and a rank by value to pick no times.
+
+**Still open.** Above a join or a group, `DISTINCT ON` of each key's latest row is not checked for each key. A condition on values of both sides of a join gives no start. Rows picked by `row_number() <= n` are added up though fewer are retained. `ExpiredResultsTest` marks the first and the last.
 
 **Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
 

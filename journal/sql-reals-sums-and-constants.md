@@ -16,6 +16,7 @@ Also mended: a constant null array that is joined to another, `char(n)` in `conc
 
 **What failed.**
 - Reading `1e-9` as a decimal made `1e-1 + 2e-1 = 3e-1` hold. But a product of three sums, each plus `1e-9`, then overflowed 38 digits, where 0.3.0 answered. It was undone.
+- An independent test found that a real's comparison in both `SELECT` and `GROUP BY` failed, as only one was repaired. Twins now are too.
 - A Java function cannot take an interval, so `//` got no overload. A query that fails on it is planned with `/`, to find the divisions of intervals.
 - The check of `sum(x ORDER BY y)` first kept that order. DuckDB cannot show a plan in which it drops an order and then merges two aggregates.
 

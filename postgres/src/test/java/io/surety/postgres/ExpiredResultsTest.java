@@ -1,6 +1,7 @@
 package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -120,6 +121,15 @@ class ExpiredResultsTest extends Fixture {
             * 0 + min(s) from (select count(*) over (order by window_end range interval '80 s' preceding) as s from loads where home < 2 order by window_end desc limit SECONDS) a | 162
             * 0 + min(s) from (select window_end as t, count(*) over (order by window_end rows 160 preceding) as s from loads where home < 2 order by t desc limit SECONDS) a | 161
             from (select load from loads where home = 1 order by window_end desc limit SECONDS) a | 5
+            from (select avg(d) over (partition by home order by window_end rows 2 preceding) as m from (select *, lag(load, SECONDS) over (partition by home order by window_end) as d from loads) a where window_end > THEN) b where m > 0 | 50
+            * 0 + count(p) from (select window_end, lag(load, SECONDS) over (partition by home, window_end::date order by window_end) as p from loads) a where window_end = THEN + AGO | 10
+            from (select *, row_number() over (partition by home, window_end::date order by window_end desc) as r from loads) a where r = 1 and window_end > THEN | 10
+            over (order by window_end rows 200 preceding) from (select * from loads where home = 1 order by window_end desc limit SECONDS) a order by 1 desc limit 1 | 5
+            over (order by window_end range interval '1 day' preceding) from (select * from loads where home = 1 order by window_end desc limit SECONDS) a order by 1 desc limit 1 | 5
+            over () from (select 1 from older o join loads using (window_end, home) where o.load > 9 order by window_end desc limit SECONDS) a limit 1 | 5
+            from (select distinct on (home) home, window_end from older order by home, abs(load - home - 0.099 + SECONDS * 0.001), window_end desc) o join loads using (window_end, home) | 10
+            from (select *, rank() over (partition by home order by abs(load - home - 0.099 + SECONDS * 0.001)) as r from older) o join loads using (window_end, home) where r = 1 | 10
+            from loads group by date_bin(AGO + interval '1 s', window_end, THEN) order by max(window_end) desc limit 1 | 60
             from older o left join loads l on l.window_end = o.window_end where o.load > 9.099 - SECONDS * 0.001 | 50
             from loads where window_end in (select window_end from older where load > 9.099 - SECONDS * 0.001) | 50
             from loads where (home, window_end) in (select home, window_end from older where load > 9.099 - SECONDS * 0.001) | 5
@@ -171,6 +181,15 @@ class ExpiredResultsTest extends Fixture {
         refused("""
                 select sum(load) from (select load, row_number() over (partition by home order by window_end desc) as r from loads) a
                 where r <= 95""", "72000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the run does not note each key's latest time", withExceptions = AssertionError.class)
+    void whatEachKeysLatestRowIsMadeOfMustBeRetained() {
+        assertAll("""
+                l.load from older o left join loads l using (window_end, home) where o.load in (1.005, 2.099) order by home, window_end desc
+                count(*) from loads group by home, window_end::date order by home, window_end::date desc
+                """.lines().map(query -> () -> refused("select distinct on (home) " + query, "72000")));
     }
 
     @Test
@@ -288,6 +307,11 @@ class ExpiredResultsTest extends Fixture {
             from (with m as (select date_trunc('day', window_end) as d from loads where odd group by 1) select 1 from m a full join m b using (d) full join m c using (d)) x | 1
             from (with m as (select window_end - row_number() over (order by window_end) * interval '1 s' as g from loads where load > 9) select 1 from m join (select g from m group by 1) b using (g)) x | 90
             * 0 + max(home) from (select * replace (-home as home) from loads where window_end::timestamp > THEN::timestamp order by home desc limit 1) a | 0
+            from loads join older o using (window_end, home) where o.quality_level = 'exact' | 900
+            from loads a join loads b on b.home = a.home and b.window_end = a.window_end - AGO where a.load is not null | 850
+            from loads join older o using (window_end, home) where o.load > 9 and window_end >= (select min(window_end) from loads) | 90
+            from older o join loads using (window_end, home) where o.load > 9 and window_end >= (select min(window_end) from loads) | 90
+            from (select distinct on (home) 1 from older o join loads using (window_end, home) where o.odd order by home, window_end desc) a | 5
             from loads having max(window_end) > '2020-01-01' | 900
             from (select home from loads group by 1 having max(load) > 5 and max(home) = 7) a | 1
             from (select load from loads where window_end > THEN order by window_end desc limit 500) a | 50

@@ -354,3 +354,4 @@ select home / 2, (window_end - seen) / 2, 'a//b', count(*) from loads group by 1
 select l.home, count(*) from loads l join (select 1.0 as home) k using (home) group by l.home order by home
 select extract(epoch from window_end) / 86400, sum(load) from loads group by 1 order by 1 desc limit 3
 select window_end + home * interval '1 ms', sum(load) from loads group by 1 order by 1 desc limit 3
+select case when load::real > 5 then 'hi' end, load::real between 1 and 2, count(*) from loads group by case when load::real > 5 then 'hi' end, load::real between 1 and 2 order by 1, 2

@@ -23,15 +23,9 @@ final class CommonTypes {
                 .map(term -> term.path(Syntax.PLACE))
                 .filter(JsonNode::canConvertToInt)
                 .collect(Collectors.toSet());
-        for (JsonNode term : syntax.terms()) {
-            if (text(term, "class").matches("COMPARISON|BETWEEN")
-                    && (is(term, "class", "BETWEEN") ? Formula.partsOf(term) : Stream.of(term))
-                            .map(part -> part.path(Syntax.PLACE))
-                            .anyMatch(ofReals::contains)) {
-                for (JsonNode side : Formula.partsOf(term).toList()) {
-                    syntax.replace(side, "it::double");
-                }
-            }
+        for (JsonNode query :
+                Plans.within(syntax.root()).filter(Syntax::isQuery).toList()) {
+            compareAsDoubles(ofReals, query, syntax);
         }
         Set<String> widened = Plans.within(plan)
                 .flatMap(step -> step.path("conditions").valueStream())
@@ -46,6 +40,23 @@ final class CommonTypes {
                     merge(name.asString(), query, syntax);
                 }
             }
+        }
+    }
+
+    /** With their twins, since a plan has what is grouped by only once. */
+    private static void compareAsDoubles(Set<JsonNode> places, JsonNode query, Syntax syntax) throws SQLException {
+        List<JsonNode> all = Syntax.ownParts(query)
+                .filter(term -> text(term, "class").matches("COMPARISON|BETWEEN"))
+                .toList();
+        List<JsonNode> planned = all.stream()
+                .filter(term -> (is(term, "class", "BETWEEN") ? Formula.partsOf(term) : Stream.of(term))
+                        .anyMatch(part -> places.contains(part.path(Syntax.PLACE))))
+                .toList();
+        for (JsonNode side : all.reversed().stream()
+                .filter(term -> planned.stream().anyMatch(other -> Syntax.areTwins(term, other)))
+                .flatMap(Formula::partsOf)
+                .toList()) {
+            syntax.replace(side, "it::double");
         }
     }
 

@@ -136,7 +136,8 @@ public final class Database implements AutoCloseable {
             inDoubt = doubt(wanted, reads).isPresent();
             if (inDoubt) {
                 String marked = compared.markedIn(sql, sandbox);
-                plans = marked.equals(sql) ? plans : plansOf(SqlText.of(marked));
+                String numbered = Frames.numberedIn(marked, sandbox);
+                plans = numbered.equals(sql) ? plans : plansOf(SqlText.of(numbered));
                 plans.forEach(Compared::unwrapIn);
                 sql = picks.notedIn(frames.notedIn(marked, sandbox), Ranks.lastKeptIn(plans), sandbox);
             }

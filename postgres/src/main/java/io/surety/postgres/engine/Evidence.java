@@ -18,8 +18,8 @@ interface Evidence {
         return UNCLEAR;
     }
 
-    /** What frames that count rows in an order of this type ask for, if they are used from some time on. */
-    default List<Box> counted(String type, OptionalLong from) {
+    /** What a frame that counts rows asks for, if it is used from some time on. */
+    default List<Box> counted(JsonNode call, OptionalLong from) {
         return UNCLEAR;
     }
 

@@ -21,9 +21,6 @@ final class Frames {
     private final Map<String, Frame> frames = new HashMap<>();
 
     private static final class Frame {
-        /** Of what it is ordered by. */
-        String type = "";
-
         boolean wasWhole;
         double lastCut = Double.NEGATIVE_INFINITY;
     }
@@ -42,6 +39,16 @@ final class Frames {
         return isOffset(call) && Plans.valueOf(call.path("offset_expr")).asLong(1) == 1;
     }
 
+    /** Of a call that is ordered by time. */
+    static boolean readsNothingEarlier(JsonNode call) {
+        String edge = earlierEdge(call);
+        boolean takesLatest = is(call, "type", edge.equals("end") ? "WINDOW_FIRST_VALUE" : "WINDOW_LAST_VALUE")
+                && !text(call, edge.equals("end") ? "start" : "end").startsWith("EXPR");
+        return takesLatest
+                || (text(call, edge).startsWith("CURRENT_ROW")
+                        && !text(call, "type").matches("WINDOW_(LAG|LEAD|NTILE|PERCENT_RANK|CUME_DIST)"));
+    }
+
     private static boolean isOffset(JsonNode call) {
         return text(call, "type").matches("WINDOW_(LAG|LEAD)");
     }
@@ -57,13 +64,12 @@ final class Frames {
         DuckDBDriver.clearFunctionsRegistry();
     }
 
-    /** A frame's key is its number, whether it is whole, and its type. */
+    /** A frame's key is its number, and whether it is whole. */
     private Boolean note(@Nullable String key, @Nullable Double time) {
-        String[] parts = String.valueOf(key).split(",", 3);
-        Frame frame = parts.length == 3 ? frames.get(parts[0]) : null;
+        String[] parts = String.valueOf(key).split(",", 2);
+        Frame frame = parts.length == 2 ? frames.get(parts[0]) : null;
         if (frame != null && time != null) {
             boolean whole = Boolean.parseBoolean(parts[1]);
-            frame.type = parts[2];
             frame.wasWhole |= whole;
             frame.lastCut = whole ? frame.lastCut : Math.max(frame.lastCut, time);
         }
@@ -74,12 +80,27 @@ final class Frames {
     String notedIn(String sql, Sandbox sandbox) throws SQLException {
         Syntax syntax = new Syntax(sql, sandbox);
         frames.clear();
-        for (JsonNode term : syntax.terms()) {
-            if (is(term, "class", "WINDOW") && !term.path("orders").isEmpty() && countsRows(term)) {
-                noteFrame(term, syntax);
-            }
+        for (JsonNode call : countingIn(syntax)) {
+            noteFrame(call, syntax);
         }
         return syntax.spell();
+    }
+
+    /** Gives a query in a form whose plan has each frame's number on its order. Those of {@link Compared} are not negative. */
+    static String numberedIn(String sql, Sandbox sandbox) throws SQLException {
+        Syntax syntax = new Syntax(sql, sandbox);
+        List<JsonNode> calls = countingIn(syntax);
+        for (int number = 0; number < calls.size(); number++) {
+            syntax.replace(calls.get(number).at("/orders/0/expression"), "pg_compared(" + ~number + ", it)");
+        }
+        return syntax.spell();
+    }
+
+    private static List<JsonNode> countingIn(Syntax syntax) {
+        return syntax.terms().stream()
+                .filter(term ->
+                        is(term, "class", "WINDOW") && !term.path("orders").isEmpty() && countsRows(term))
+                .toList();
     }
 
     /** A frame is whole if there is a row at its earlier edge. */
@@ -107,10 +128,13 @@ final class Frames {
                 .set("orders", orders);
     }
 
-    /** Whether a frame in an order of this type had too few rows from a time on or, with no such time, always. */
-    boolean wasCut(String type, OptionalLong from) {
-        return frames.values().stream()
-                .filter(frame -> frame.type.replaceFirst("\\(.*", "").equals(type))
-                .anyMatch(frame -> from.isPresent() ? frame.lastCut >= (double) from.getAsLong() : !frame.wasWhole);
+    /** Whether a planned call's frame had too few rows from a time on or, with no such time, always. */
+    boolean wasCut(JsonNode call, OptionalLong from) {
+        Frame frame = frames.get(String.valueOf(
+                ~call.at("/orders/0/expression").path(Compared.MARK).asInt(0)));
+        return frame == null
+                || (from.isPresent()
+                        ? frame.lastCut >= (double) from.getAsLong()
+                        : !frame.wasWhole && frame.lastCut > Double.NEGATIVE_INFINITY);
     }
 }

@@ -142,14 +142,17 @@ final class Groups {
     }
 
     /** Whether a join keeps a side's rows at chosen times, such as the greatest. */
-    static boolean choosesTimes(Operator join, int side) {
+    private static boolean choosesTimes(Operator join, int side) {
         return join.node()
                 .path("conditions")
                 .valueStream()
                 .filter(pair ->
                         isEquality(pair) && new PlanFilters(join.child(side)).followsTime(Plans.side(pair, side)))
-                .flatMap(pair -> new Read(Plans.side(pair, 1 - side), join.child(1 - side)).lineage())
-                .anyMatch(part -> part.call().isPresent() || picks(part.input()));
+                .anyMatch(pair -> isPicked(new Read(Plans.side(pair, 1 - side), join.child(1 - side))));
+    }
+
+    static boolean isPicked(Read time) {
+        return time.lineage().anyMatch(part -> part.call().isPresent() || picks(part.input()));
     }
 
     private static boolean isEquality(JsonNode pair) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,11 +37,14 @@ final class Matches {
         }
         Operator other = join.child(1 - side);
         List<Box> latest = at(DoubleSummaryStatistics::getMax, join, side).orElse(List.of());
-        if (!isPickedByValue(other) || keepsLatest(join, other)) {
+        if (!isPickedByValue(other) || join.above().anyMatch(Matches::keepsLatest)) {
             return latest;
         }
         // The run may have noted times before a range of them was applied.
-        double start = Reaches.starts(PlanFilters.stated(other, used)).min().orElse(Long.MIN_VALUE);
+        long start = Math.max(
+                Reaches.starts(PlanFilters.stated(other, used)).min().orElse(Long.MIN_VALUE),
+                startOf(Stream.concat(join.above(), other.steps())));
+        List<Box> own = List.of(Box.between(startOf(join.child(side).steps()), Box.ALL.until()));
         boolean onlyEnds = !join.node().has("condition")
                 && timeConditions(join, side)
                         .allMatch(pair -> text(pair, "comparison").contains(side == 0 ? "LESS" : "GREATER"));
@@ -48,8 +52,10 @@ final class Matches {
                 ? latest
                 : Box.either(
                         latest,
-                        at(seconds -> Math.max(start, seconds.getMin()), join, side)
-                                .orElse(UNCLEAR));
+                        Box.both(
+                                own,
+                                at(seconds -> Math.max(start, seconds.getMin()), join, side)
+                                        .orElse(UNCLEAR)));
     }
 
     /** What a side is asked for by one row of the other. Empty if its time was not noted. */
@@ -87,21 +93,52 @@ final class Matches {
                 .orElse(value);
     }
 
-    /** Whether some other step may leave only the latest of the rows. */
-    private static boolean keepsLatest(Operator join, Operator rows) {
-        List<Operator> above = join.above().toList();
-        return above.stream()
-                        .anyMatch(step ->
-                                Ranks.arePickedBy(step) || (step.picking().isPresent() && putsLatestFirst(step)))
-                || Stream.concat(above.stream(), rows.steps())
-                        .anyMatch(step ->
-                                step.isJoin() && (Groups.choosesTimes(step, 0) || Groups.choosesTimes(step, 1)));
+    /** The latest start that the run found for some steps: a LIMIT of the latest rows, or a join to picked times. */
+    private static long startOf(Stream<Operator> steps) {
+        return steps.flatMapToLong(step -> step.type().equals("TOP_N") && Reaches.putsLatestFirst(step)
+                        ? Reaches.starts(Reaches.keptBy(step).orElse(List.of()))
+                        : LongStream.concat(pickedStarts(step, 0), pickedStarts(step, 1)))
+                .max()
+                .orElse(Box.ALL.from());
     }
 
-    private static boolean putsLatestFirst(Operator step) {
-        return step.terms()
-                .anyMatch(
-                        order -> is(order, "type", "DESCENDING") && new PlanFilters(step.child(0)).followsTime(order));
+    private static LongStream pickedStarts(Operator join, int side) {
+        boolean filters =
+                !join.keepsUnmatched(side) && !text(join.node(), "join_type").matches("FULL|OUTER");
+        return timeConditions(join, side)
+                .filter(pair -> filters
+                        && text(pair, "comparison")
+                                .matches("COMPARE_(EQUAL|" + (side == 0 ? "GREATER" : "LESS") + ".*)"))
+                .map(pair -> new Read(Plans.side(pair, 1 - side), join.child(1 - side)))
+                .filter(time -> Plans.typeOf(time.term()).equals(Plans.TIMESTAMPTZ) && Groups.isPicked(time))
+                .flatMap(time -> secondsOf(time).stream())
+                .filter(seconds -> seconds.getCount() > 0)
+                .mapToLong(seconds -> (long) seconds.getMin());
+    }
+
+    /** Whether a step keeps the latest rows, and the run does not tell from when. */
+    private static boolean keepsLatest(Operator step) {
+        if (step.type().equals("TOP_N")) {
+            return Reaches.putsLatestFirst(step) && Reaches.keptBy(step).isEmpty();
+        }
+        return (Ranks.areFilteredBy(step) || is(step.node(), "distinct_type", "DISTINCT_ON"))
+                && !isPickedInOrderOfValue(step);
+    }
+
+    /** Whether a value comes before the time in the order of a rank or a DISTINCT ON. */
+    private static boolean isPickedInOrderOfValue(Operator step) {
+        Stream<Read> orders = Ranks.areFilteredBy(step)
+                ? step.reads()
+                        .flatMap(Read::lineage)
+                        .flatMap(rank -> rank.call().stream()
+                                .map(call -> new Read(
+                                        call.path("orders"), rank.input().child(0))))
+                : Stream.of(new Read(step.node().at("/order_by/orders"), step.child(0)));
+        return orders.anyMatch(order -> order.term()
+                .valueStream()
+                .takeWhile(term -> !new PlanFilters(order.input()).followsTime(term))
+                .flatMap(term -> new Read(term, order.input()).lineage())
+                .anyMatch(Matches::isValue));
     }
 
     /** The times that the run noted in a column. */
@@ -134,7 +171,7 @@ final class Matches {
                                 new Read(call.at("/children/0"), value.input().child(0)));
     }
 
-    /** Rows that their values pick, such as alarms, have times of their own. Those of some keys have all that are retained. */
+    /** Rows that their values pick, such as alarms, have times of their own. Those of some keys or labels have all that are retained. */
     private static boolean isPickedByValue(Operator rows) {
         return rows.steps().anyMatch(step -> {
             if (step.type().equals("DELIM_GET")) {
@@ -142,8 +179,16 @@ final class Matches {
                         .filter(outer -> isPickedByValue(outer.input()))
                         .isPresent();
             }
-            return (step.isJoin() || step.type().matches("FILTER|TOP_N"))
-                    && step.reads().flatMap(Read::lineage).anyMatch(Matches::isValue);
+            List<JsonNode> present = step.terms()
+                    .filter(term -> is(term, "type", "OPERATOR_IS_NOT_NULL"))
+                    .toList();
+            return isPickedInOrderOfValue(step)
+                    || ((step.isJoin() || step.type().matches("FILTER|TOP_N"))
+                            && step.reads()
+                                    .filter(column ->
+                                            present.stream().noneMatch(test -> Plans.holds(test, column.term())))
+                                    .flatMap(Read::lineage)
+                                    .anyMatch(Matches::isValue));
         });
     }
 
@@ -157,6 +202,11 @@ final class Matches {
         }
         int place = new PlanFilters(step).columnOf(column.term());
         return place != TableColumn.TIME
+                && !step.node()
+                        .path("names")
+                        .path(place)
+                        .asString("")
+                        .matches("quality_(level|rank_error|coverage|gap)")
                 && !step.tasks().key().apply(step.task()).contains(place - 1);
     }
 

@@ -76,7 +76,7 @@ record PlanFilters(Operator input) {
                 // Others need all rows, and yet the range that is asked of them must be retained.
                 case "WINDOW" -> asking(used, Reaches.ofFrames(step, used), Groups.askedBy(step));
                 case "AGGREGATE_AND_GROUP_BY" -> filters.grouped(step, used);
-                case "TOP_N" -> asking(Box.either(used, Reaches.ofFirst(step)));
+                case "TOP_N" -> asking(Reaches.ofFirst(step, used));
                 default -> step.isJoin() ? filters.joined(step, side, used, matches) : asking(used);
             };
             visit(step.child(side), passing, matches, wanted);

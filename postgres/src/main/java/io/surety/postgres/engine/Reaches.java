@@ -5,7 +5,6 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -17,6 +16,8 @@ import tools.jackson.databind.JsonNode;
  * go back to must be retained. With no start, the oldest rows have nothing before them, but the latest must.
  */
 final class Reaches {
+    private static final String EXTREMES = "first|min|max";
+
     private Reaches() {}
 
     static List<Box> ofFrames(Operator window, List<Box> used) {
@@ -32,9 +33,10 @@ final class Reaches {
             List<Box> frame = PlanFilters.ALL;
             if (inTime && text(call, edge).matches("EXPR_\\w+_RANGE")) {
                 frame = back(order, call.path(edge + "_expr"), input, LongStream.concat(starts(used), newest(input)));
-            } else if (inTime && !anew && Frames.countsRows(call)) {
-                frame = input.evidence()
-                        .counted(Plans.typeOf(order), starts(used).min());
+            } else if (inTime && Frames.countsRows(call)) {
+                frame = input.evidence().counted(call, starts(used).min());
+            } else if (inTime && Frames.readsNothingEarlier(call)) {
+                frame = List.of();
             }
             reached.addAll(anew ? Box.both(frame, ofGroups(keys, input, used)) : frame);
         }
@@ -51,8 +53,7 @@ final class Reaches {
     }
 
     /** The times of the rows that a LIMIT keeps, if those are the latest. What adds them up needs as many as it asks for. */
-    static List<Box> ofFirst(Operator top) {
-        JsonNode order = top.node().at("/orders/0");
+    static List<Box> ofFirst(Operator top, List<Box> used) {
         Operator input = top.child(0);
         long limit = top.node().path("limit").asLong(0);
         boolean counted = limit > 1 && top.above().anyMatch(step -> step.type().equals("AGGREGATE_AND_GROUP_BY"));
@@ -63,28 +64,55 @@ final class Reaches {
                                         .path("expressions")
                                         .valueStream()
                                         .anyMatch(call -> limit == 1 || !Frames.isNeighbor(call))));
-        if (!is(order, "type", "DESCENDING") || !new PlanFilters(input).followsTime(order) || !(counted || goesBack)) {
-            return List.of();
+        if (!putsLatestFirst(top) || !(counted || goesBack || !Times.haveNoStart(used))) {
+            return used;
         } else if (!top.evidence().hasRun()) {
             return UNCLEAR;
         }
-        JsonNode term = order.path("expression");
-        Optional<DoubleSummaryStatistics> kept = Matches.secondsOf(new Operator.Read(term, input))
-                .filter(_ -> Plans.typeOf(term).matches(Picks.TYPES));
+        Optional<List<Box>> kept = keptBy(top);
         if (kept.isEmpty()) {
-            return newest(input)
-                    .filter(_ -> limit == 1)
-                    .mapToObj(time -> Box.between(time, time))
-                    .toList();
-        } else if (kept.get().getCount() < limit) {
-            return counted ? UNCLEAR : List.of();
+            return Box.either(
+                    used,
+                    newest(input)
+                            .filter(_ -> limit == 1)
+                            .mapToObj(time -> Box.between(time, time))
+                            .toList());
+        } else if (Times.haveNoStart(kept.get())) {
+            return counted ? Box.either(used, UNCLEAR) : used;
         }
-        Operator.Read defined = Matches.definitionOf(new Operator.Read(term, input), "first");
-        JsonNode last = Plans.time(kept.get().getMin(), Plans.fullTypeOf(term));
-        List<Box> times = new PlanFilters(defined.input())
-                .passing(Formula.comparison("COMPARE_GREATERTHANOREQUALTO", defined.term(), last));
-        // An order that other columns decide too picks from all that is retained.
-        return times.contains(Box.UNCLEAR) ? List.of() : times;
+        List<Box> since = List.of(Box.between(starts(kept.get()).min().orElseThrow(), Box.ALL.until()));
+        return Box.either(since, Box.both(used, since));
+    }
+
+    static boolean putsLatestFirst(Operator top) {
+        JsonNode order = top.node().at("/orders/0");
+        Operator.Read term = new Operator.Read(order.path("expression"), top.child(0));
+        Operator groups = Matches.definitionOf(term, "first").input();
+        return is(order, "type", "DESCENDING")
+                && (followsTime(term)
+                        || (followsTime(Matches.definitionOf(term, EXTREMES))
+                                && followsTime(new Operator.Read(groups.node().path("groups"), groups.child(0)))));
+    }
+
+    private static boolean followsTime(Operator.Read term) {
+        return new PlanFilters(term.input()).followsTime(term.term());
+    }
+
+    /** The times that a LIMIT of the latest rows kept, with no start if it kept all. Empty if the run does not tell. */
+    static Optional<List<Box>> keptBy(Operator top) {
+        Operator.Read order = new Operator.Read(top.node().at("/orders/0/expression"), top.child(0));
+        Operator.Read defined = Matches.definitionOf(order, EXTREMES);
+        return Matches.secondsOf(order)
+                .filter(_ -> Plans.typeOf(order.term()).matches(Picks.TYPES))
+                .map(kept -> kept.getCount() < top.node().path("limit").asLong(0)
+                        ? PlanFilters.ALL
+                        : new PlanFilters(defined.input())
+                                .passing(Formula.comparison(
+                                        "COMPARE_GREATERTHANOREQUALTO",
+                                        defined.term(),
+                                        Plans.time(kept.getMin(), Plans.fullTypeOf(order.term())))))
+                // An order that other columns decide too picks from all that is retained.
+                .map(times -> times.contains(Box.UNCLEAR) ? PlanFilters.ALL : times);
     }
 
     /** From the time at which a term is what an edge is at the first of some times. */

@@ -188,7 +188,7 @@ final class Syntax {
                         .flatMap(cast -> placesOf(cast, select)));
     }
 
-    private static boolean areTwins(JsonNode one, JsonNode other) {
+    static boolean areTwins(JsonNode one, JsonNode other) {
         if (one.has("column_names") && other.has("column_names")) {
             // Either may leave out its table's name.
             JsonNode names = one.path("column_names");

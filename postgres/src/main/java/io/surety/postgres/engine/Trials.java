@@ -52,13 +52,13 @@ final class Trials implements Evidence {
     }
 
     @Override
-    public List<Box> counted(String type, OptionalLong from) {
-        return frames.wasCut(type, from) ? UNCLEAR : ALL;
+    public List<Box> counted(JsonNode call, OptionalLong from) {
+        return frames.wasCut(call, from) ? UNCLEAR : List.of();
     }
 
     @Override
     public Optional<DoubleSummaryStatistics> compared(int mark) {
-        return Optional.of(compared.secondsOf(mark));
+        return mark < 0 ? Optional.empty() : Optional.of(compared.secondsOf(mark));
     }
 
     @Override

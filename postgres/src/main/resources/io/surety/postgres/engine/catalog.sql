@@ -176,4 +176,4 @@ CREATE MACRO pg_noted(kind, given) AS
 -- For Compared.java and Frames.java.
 CREATE MACRO pg_compared(mark, given) AS CASE WHEN pg_note_compared(mark, pg_seconds(given)) THEN given ELSE given END;
 CREATE MACRO pg_framed(at_edge, site, given) AS
-  pg_note_frame(concat_ws(',', site, at_edge > 0, typeof(given)), coalesce(pg_seconds(given), 'infinity'));
+  pg_note_frame(concat_ws(',', site, at_edge > 0), coalesce(pg_seconds(given), 'infinity'));
