@@ -35,7 +35,7 @@
 - A label or `IS NOT NULL` counted as a value that picks rows, and `>= (SELECT min(window_end) ...)` as no start.
 - Any descending `LIMIT` was taken to keep only the latest row, and a rank by value to pick no times.
 
-**Still open.** Above a join or a group, `DISTINCT ON` of each key's latest row is not checked for each key. A condition on values of both sides of a join gives no start. Rows picked by `row_number() <= n` are added up though fewer are retained. `ExpiredResultsTest` marks the first and the last.
+**Still open.** Above a join or a group, `DISTINCT ON` of each key's latest row is not checked for each key. A condition on values of both sides of a join gives no start. Rows picked by `row_number() <= n` are added up though fewer are retained. `ExpiredResultsTest` marks the first and the last. That test also saw, once each, a short `OFFSET`, `nth_value`, and `lag` in an order that begins with a key.
 
 **Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
 

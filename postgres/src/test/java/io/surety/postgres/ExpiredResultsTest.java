@@ -312,6 +312,10 @@ class ExpiredResultsTest extends Fixture {
             from loads join older o using (window_end, home) where o.load > 9 and window_end >= (select min(window_end) from loads) | 90
             from older o join loads using (window_end, home) where o.load > 9 and window_end >= (select min(window_end) from loads) | 90
             from (select distinct on (home) 1 from older o join loads using (window_end, home) where o.odd order by home, window_end desc) a | 5
+            * 0 + count(p) from (select window_end, lag(load) over (partition by home order by window_end::text) as p from loads) a where window_end > THEN | 50
+            * 0 + count(p) from (select window_end, lag(load) over (partition by home, date_bin('5 s', window_end, THEN) order by window_end) as p from loads) a where window_end > THEN | 40
+            * 0 + count(p) from (select lag(sum(load)) over (order by window_end::date) as p from loads group by window_end::date) a | 0
+            * 0 + count(t) from (select window_end::date, max(window_end) as t from loads group by 1 order by 1 desc limit 1) a | 1
             from loads having max(window_end) > '2020-01-01' | 900
             from (select home from loads group by 1 having max(load) > 5 and max(home) = 7) a | 1
             from (select load from loads where window_end > THEN order by window_end desc limit 500) a | 50

@@ -91,7 +91,7 @@ final class Frames {
         Syntax syntax = new Syntax(sql, sandbox);
         List<JsonNode> calls = countingIn(syntax);
         for (int number = 0; number < calls.size(); number++) {
-            syntax.replace(calls.get(number).at("/orders/0/expression"), "pg_compared(" + ~number + ", it)");
+            syntax.replace(calls.get(number).at("/orders/0/expression"), "pg_numbered(" + ~number + ", it)");
         }
         return syntax.spell();
     }

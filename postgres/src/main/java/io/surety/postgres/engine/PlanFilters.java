@@ -94,7 +94,7 @@ record PlanFilters(Operator input) {
 
     private List<Box> grouped(Operator step, List<Box> used) {
         JsonNode keys = step.node().path("groups");
-        return asking(used, Reaches.ofGroups(keys, input, used), Groups.askedBy(step));
+        return asking(used, Reaches.addsUp(step) ? Reaches.ofGroups(keys, input, used) : ALL, Groups.askedBy(step));
     }
 
     private List<Box> filtered(JsonNode conditions, List<Box> used) {

@@ -34,7 +34,9 @@ final class Reaches {
             if (inTime && text(call, edge).matches("EXPR_\\w+_RANGE")) {
                 frame = back(order, call.path(edge + "_expr"), input, LongStream.concat(starts(used), newest(input)));
             } else if (inTime && Frames.countsRows(call)) {
-                frame = input.evidence().counted(call, starts(used).min());
+                frame = Frames.isNeighbor(call) && Times.haveNoStart(used)
+                        ? List.of()
+                        : input.evidence().counted(call, starts(used).min());
             } else if (inTime && Frames.readsNothingEarlier(call)) {
                 frame = List.of();
             }
@@ -56,9 +58,9 @@ final class Reaches {
     static List<Box> ofFirst(Operator top, List<Box> used) {
         Operator input = top.child(0);
         long limit = top.node().path("limit").asLong(0);
-        boolean counted = limit > 1 && top.above().anyMatch(step -> step.type().equals("AGGREGATE_AND_GROUP_BY"));
+        boolean counted = limit > 1 && top.above().anyMatch(Reaches::addsUp);
         boolean goesBack = input.steps()
-                .anyMatch(step -> step.count("groups") > 0
+                .anyMatch(step -> (step.count("groups") > 0 && addsUp(step))
                         || (step.type().equals("WINDOW")
                                 && step.node()
                                         .path("expressions")
@@ -82,6 +84,16 @@ final class Reaches {
         }
         List<Box> since = List.of(Box.between(starts(kept.get()).min().orElseThrow(), Box.ALL.until()));
         return Box.either(since, Box.both(used, since));
+    }
+
+    /** Whether it is an aggregate that needs more than each group's latest row. */
+    static boolean addsUp(Operator step) {
+        return step.type().equals("AGGREGATE_AND_GROUP_BY")
+                && step.node()
+                        .path("expressions")
+                        .valueStream()
+                        .anyMatch(call -> !is(call, "name", "max")
+                                || !new PlanFilters(step.child(0)).isTime(call.at("/children/0")));
     }
 
     static boolean putsLatestFirst(Operator top) {
@@ -124,13 +136,15 @@ final class Reaches {
         } else if (new PlanFilters(input).isTime(shifted.term())) {
             return List.of(Box.between(from + shifted.seconds(), Box.ALL.until()));
         }
-        return Stream.of("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHANOREQUALTO")
+        List<Box> sides = Stream.of("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHANOREQUALTO")
                 .map(comparison -> input.evidence()
                         .passing(formula -> Formula.comparison(
                                 comparison, formula.of(term, input), Formula.at(from, formula.of(edge, input)))))
                 .flatMap(List::stream)
+                .filter(box -> box.from() != Box.ALL.from())
                 .map(box -> Box.between(box.from(), Box.ALL.until()))
                 .toList();
+        return sides.isEmpty() ? PlanFilters.ALL : sides;
     }
 
     static LongStream starts(List<Box> used) {

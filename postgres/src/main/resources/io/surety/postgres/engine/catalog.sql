@@ -177,3 +177,5 @@ CREATE MACRO pg_noted(kind, given) AS
 CREATE MACRO pg_compared(mark, given) AS CASE WHEN pg_note_compared(mark, pg_seconds(given)) THEN given ELSE given END;
 CREATE MACRO pg_framed(at_edge, site, given) AS
   pg_note_frame(concat_ws(',', site, at_edge > 0), coalesce(pg_seconds(given), 'infinity'));
+-- Only planned. Unlike pg_compared, it stays in the plan whatever the type.
+CREATE MACRO pg_numbered(mark, given) AS CASE WHEN pg_note_compared(mark, hash(given)::double) THEN given ELSE given END;
