@@ -18,7 +18,7 @@ The differences are within the noise. The full hour's window was not run.
 ## Leads
 
 - Leaders warn that a snapshot is "missing or damaged" on healthy disks. [They had never taken one](one-heap-for-all-that-catch-up.md).
-- `Sightings` matches text keys by a hash of 32 bits.
+- `Sightings` matches text keys by a hash of 32 bits. [That is mended](keys-that-route-alike.md).
 - `VertexSupply` fetches large slides with no charge. [That could end a node](large-seconds-between-steps.md).
 - Two lagging survivors may hide a gap. [They did](second-lagging-survivor.md).
 - A backup beside a split failed once on starved cores. Eight simulated backups beside splits of ten streams, with up to 3 ms added to every step of every loop, each took under 0.4 s and restored. That failure was aloud, with nodes unreachable, and stays unexplained.

@@ -10,6 +10,7 @@ import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.ControlView;
+import io.surety.control.view.PartitionSync;
 import io.surety.mesh.Async;
 import io.surety.mesh.Leaders;
 import io.surety.mesh.Links;
@@ -38,6 +39,24 @@ public record Cutter(Links links, ControlView control, long clusterId) {
 
     /** Pins the history too. If it fails as unavailable, another try may succeed. */
     public CompletableFuture<Cut> cut(long backupId) {
+        return Async.then(
+                loop(), Async.then(loop(), control.refresh(), this::reachPartitions), _ -> pinAndCut(backupId));
+    }
+
+    /** A new pin stops every manual clock, so none is taken for a cut that would only wait for a node. */
+    private CompletableFuture<List<Long>> reachPartitions(ControlState state) {
+        if (state.attendance().downSince().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        PartitionSync partitions = new PartitionSync(links);
+        return Async.all(
+                loop(),
+                state.map().startedStreams().stream()
+                        .map(stream -> partitions.sync(state, stream.id()))
+                        .toList());
+    }
+
+    private CompletableFuture<Cut> pinAndCut(long backupId) {
         return Async.then(
                 loop(),
                 Async.then(loop(), control.ask(ControlSnapshot.PIN, backupId, PATIENCE_MS), control::reached),

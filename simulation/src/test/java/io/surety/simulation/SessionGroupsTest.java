@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -149,10 +150,18 @@ class SessionGroupsTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "33, false"})
     void aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten(int packetId, boolean repeated) {
-        forgetTheReleaseOf(packetId);
+        forgetTheReleaseOf(packetId, SimulatedDisk::restore);
         assertThat(isTakenForAResend(packetId, repeated)).isFalse();
         restartAll();
         assertThat(isTakenForAResend(packetId, repeated)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is a restart in every byte", withExceptions = AssertionError.class)
+    void soItDoesAfterAReturnToSnapshotsOfTheDisks() {
+        forgetTheReleaseOf(1, SimulatedDisk::rollBack);
+
+        assertThat(isTakenForAResend(1, false)).isFalse();
     }
 
     @Test
@@ -222,12 +231,12 @@ class SessionGroupsTest {
     }
 
     /** Takes every disk back to between a message's PUBREC and its PUBREL. */
-    private void forgetTheReleaseOf(int packetId) {
+    private void forgetTheReleaseOf(int packetId, BiConsumer<SimulatedDisk, SimulatedDisk.Copy> goBack) {
         assertThat(isTakenForAResend(packetId, false)).isFalse();
         List<SimulatedDisk.Copy> copies = new ArrayList<>();
         restartAll(node -> copies.add(cluster.machine(node).disk().copy()));
         release(1, packetId);
-        restartAll(node -> cluster.machine(node).disk().restore(copies.get(node)));
+        restartAll(node -> goBack.accept(cluster.machine(node).disk(), copies.get(node)));
     }
 
     private void release(int node, int packetId) {
