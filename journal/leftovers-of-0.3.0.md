@@ -12,3 +12,7 @@ The upgrade's audit ages a cluster under random faults, which hit none of the bu
 Stored directories would have been quicker, but that of `halts` has millions of keys. The clock is manual, so only the limits on waiting depend on the machine.
 
 **A surprise.** `index` first upgraded after the window had begun to slide. 0.3.0 then did not answer wrongly, but stopped the task with "a group has lost a reading that it never had". The case now upgrades before that.
+
+## With a fix taken out
+
+Without the review of stored plans, `plans` failed on a wrong row. Without `Closes.catchUp`, `spills` passed unless the odd replica came to lead: as a follower it voted, though it had closed nothing. The case now ends with a restart of that node, and then failed as it should. With the fix it passed ten runs on crowded cores.

@@ -28,4 +28,6 @@ Its collector's log showed 43 MB of arrays in 16 regions of 4 MiB: an array of o
 
 **Cost.** A partition that needs the small node, and does not fit it, stops until another node or more heap comes. Its keys cannot expire meanwhile. One just past the bound might have got by before.
 
-**Still open.** A node reads all of its `raft` folder onto the heap when it starts. Keys take about a twentieth there, but a table's rows take half.
+**Still open.** The finder's case of six partitions on 128 MB now waits. But its first, two partitions and 1.5 million keys on 96 MB, still ended the node, with 18 of its 24 regions held by large arrays. So half as much again is too little: an array just over 4 MiB takes twice its size. Counting double, or smaller regions for small heaps, should cure it. Neither was tried, and the first must not stop a full node that restarts on the same heap. No test shows this, since the simulation sees only charges.
+
+A node also reads all of its `raft` folder onto the heap when it starts. Keys take about a twentieth there, but a table's rows take half.

@@ -58,6 +58,8 @@ def spills(user: User) -> None:
     user.save([(700_000, 1, 9_000, 1)])
     user.seal(1_200)
     user.expect_result("counts", 1_200, [[1, 9_000, 1]])
+    # It would vote even if it had closed nothing, but it could not serve again.
+    expect("all serve after another restart", cluster.restart([0, 1]), True)
 
 
 def halts(user: User) -> None:
