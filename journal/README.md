@@ -604,3 +604,4 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A session of 0.3.0 was lost at the next change of token](upgraded-session-and-a-new-token.md)
 - [A webhook's generation fell after going back to copies](webhook-generation-went-back.md)
 - [Wrong rows of 0.3.0 stayed in their readers' windows](wrong-rows-in-a-window.md)
+- [A waiting backup stopped every manual clock](backup-that-stopped-clocks.md)
