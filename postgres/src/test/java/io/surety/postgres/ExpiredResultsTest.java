@@ -193,6 +193,20 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
+    @ExpectedToFail(value = "the rows that it skips are not counted", withExceptions = AssertionError.class)
+    void theRowAtAnOffsetMustBeRetained() {
+        refused("select load from loads where home = 1 order by window_end desc offset 95 limit 1", "72000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "such a condition gives no start", withExceptions = AssertionError.class)
+    void whatAConditionOnBothSidesOfAJoinPicksMustBeRetained() {
+        refused(
+                "select count(*) from older o join loads l using (window_end, home) where o.load = 1.005 or l.load = 2.099",
+                "72000");
+    }
+
+    @Test
     void anotherTasksTimesMustBeRetained() {
         results.tables.add(FakeResults.KEPT);
         refused(
