@@ -194,6 +194,22 @@ class SessionGroupsTest {
         assertThat(isTakenForAResend(1, true)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(value = "only the first controller's seal is asked", withExceptions = AssertionError.class)
+    void orOneAtEachStop() {
+        isTakenForAResend(1, false);
+        for (int moved = 0; moved < cluster.size(); moved++) {
+            SimulatedDisk disk = cluster.machine(moved).disk();
+            restartAll(node -> {
+                if (cluster.machine(node).disk().equals(disk)) {
+                    disk.restore(disk.copy());
+                }
+            });
+        }
+
+        assertThat(isTakenForAResend(1, true)).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 45_000})
     void aCleanStartThatItsGroupCouldNotTakeEndsTheSession(long resumedAfterMs) {
