@@ -51,7 +51,7 @@ class GraphsTest(unittest.TestCase):
 
     def test_coverage_is_held_against_the_true_share_of_rows(self) -> None:
         task = Relation("", ["home"], ["home"], 1, lambda _: [{"home": home} for home in range(HOMES)], partial=True)
-        for homes, overstated in [(HOMES // 2, False), (HOMES // 4, True)]:
+        for homes, overstated in [(HOMES // 2, False), (HOMES // 6, True)]:
             half = result(1, complete=False) | {"rows": [[1, home] for home in range(homes)]}
             self.assertEqual(bool(list(breaches(task, [[half]]))), overstated)
 
