@@ -77,6 +77,8 @@ We had reasoned that a task which has forgotten does what 0.3.0 does. That was w
 
 **Tests.** `TombstoneOrderTest.aTombstoneThatIsLastByTimeAndOffsetDeletes` failed in all four cases with the copy. The two seeded tests, `aKeyCanGetItsValueBackWithinTheSecond` and both of `SinkIT.aTombstoneAndItsRowsKeepTheirOrder*` are expected to fail. The seeded tests' table used to answer `saved` to everything, and so asked for two values at one time. It now judges as a table does, demands a dead letter for exactly those, and adds resends. A reviewer called that weaker, so `orGetAnotherValue`, also expected to fail, keeps the old demand.
 
+The seeded tests stop at their expected failure, so their checks of dead letters and resends guarded nothing. `theTableAlwaysHasTheValueWithTheLatestTime` plays the same 2,000 changes to the end, and passes: after each, the table must hold exactly the first change of each time, and only a conflict may be a dead letter.
+
 ## Why the offset is not the missing fact
 
 Letting the table decide was worked out on paper, and not built. A newly saved change would withdraw the key's changes that have a lower offset and a later time. Those lie in open seconds, so no result has used them. Their identities would stay in the blocks, so a resend would still be a `duplicate`. That needs no copy, and no memory in the task.

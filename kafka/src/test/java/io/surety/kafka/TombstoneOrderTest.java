@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TombstoneOrderTest {
@@ -46,16 +47,29 @@ class TombstoneOrderTest {
     @Test
     @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void theTableAlwaysHasTheTopicsLastValueThoughClocksDiffer() {
-        checkRandomChanges(false);
+        checkRandomChanges(false, Order.OFFSET);
     }
 
     @Test
     @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void andThoughRecordsAreResent() {
-        checkRandomChanges(true);
+        checkRandomChanges(true, Order.OFFSET);
     }
 
-    private void checkRandomChanges(boolean withResends) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTableAlwaysHasTheValueWithTheLatestTime(boolean withResends) {
+        checkRandomChanges(withResends, Order.OWN_TIME);
+    }
+
+    /** What says which change is the last. */
+    private enum Order {
+        OFFSET,
+        OWN_TIME
+    }
+
+    private void checkRandomChanges(boolean withResends, Order order) {
+        TreeMap<Long, String> byOwnTime = new TreeMap<>();
         Random random = new Random(1);
         long nowMs = 0;
         for (int round = 0; round < 100; round++) {
@@ -81,7 +95,11 @@ class TombstoneOrderTest {
                 if (withResends) {
                     sink.put(counted.get(random.nextInt(counted.size())));
                 }
-                assertThat(table.lastEntry().getValue()).isEqualTo(expected);
+                byOwnTime.putIfAbsent(ownMs, value);
+                switch (order) {
+                    case OFFSET -> assertThat(table.lastEntry().getValue()).isEqualTo(expected);
+                    case OWN_TIME -> assertThat(table).isEqualTo(byOwnTime);
+                }
                 assertThat(sink.letters).hasSize(conflicts ? 1 : 0);
                 deleted = deletes;
             }
