@@ -64,6 +64,14 @@ class RefusedFileTest {
     }
 
     @Test
+    void soDoesAnExportsNullUntilItIsEmptiedOrQuoted() throws IOException {
+        String refused = load(load("since,home,feeder,fuse\n2,1,\\N,3\n2,2,\\N,3\n"));
+        assertThat(saved).isEmpty();
+        load(refused.replace("1,\\N,", "1,,").replace("2,\\N,", "2,\"\\N\","));
+        assertThat(saved).containsExactly("2000 1 null 3000", "2000 2 \\N 3000");
+    }
+
+    @Test
     void aRowWithNoTimeOrValuesStillHasNone() throws IOException {
         load(load("home,feeder,fuse\n1x,,\n").replace(",1x,", ",1,"));
         assertThat(saved).containsExactly("7 1 null null");

@@ -363,9 +363,9 @@ final class CsvReadings implements TextReader {
             }
         }
 
-        /** Whether it is surely neither a space nor a quote. */
+        /** Whether it is surely neither a space, a quote nor the start of an export's null. */
         private static boolean isPlain(char character) {
-            return (char) (character - '#') < 0x80 - '#';
+            return (char) (character - '#') < 0x80 - '#' && character != '\\';
         }
 
         private void addAnyField(char[] text, int offset, int length, boolean quoted) {
@@ -386,6 +386,9 @@ final class CsvReadings implements TextReader {
                 addName(new String(text, from, to - from));
             } else {
                 addValue(header, text, from, to);
+                if (!quoted && to - from == 2 && text[from] == '\\' && text[from + 1] == 'N') {
+                    rows.doubtExportedNull(columnIn(header));
+                }
             }
             count++;
         }

@@ -262,6 +262,16 @@ final class RowBuilder {
         set(column, new char[0], 0, 0);
     }
 
+    /** The field was {@code \N} with no quotes. Database exports write null so, but to other programs it is text. */
+    void doubtExportedNull(int column) {
+        if (column >= 0 && mayBeNull(column)) {
+            fail(
+                    column,
+                    "\\N " + Chunk.TWO_WAYS
+                            + ", as a database's null or as text: empty the field for a null, or put it in double quotes");
+        }
+    }
+
     /** Notes a field that names no column. It may be a misspelt one, so no missing value is then taken for a null. */
     void passOverField() {
         hasUnknownField = true;

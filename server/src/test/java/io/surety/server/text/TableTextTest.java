@@ -42,6 +42,21 @@ class TableTextTest {
         assertThat(firstRow(format, lines)).startsWith(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CSV    | home,feeder,fuse/1,\\N,3               | column feeder: \\N could be read two ways
+            CSV    | x\thome\tfuse\tfeeder/x\t1\t3\t \\N /  | column feeder: \\N could be read two ways
+            CSV    | home,feeder,fuse/ "1" ,\\N,3           | column feeder: \\N could be read two ways
+            CSV    | home,feeder,fuse/1,"\\N",3             | 7 1 \\N 3
+            CSV    | home,feeder,fuse/1, "\\N" ,3           | 7 1 \\N 3
+            CSV    | home,feeder,fuse,x/1,\\North\\,3,\\N   | 7 1 \\North\\ 3
+            CSV    | home,feeder,fuse,x/1,a,3,"/2,\\N,3,b"  | lines 2 to 3 could be read two ways
+            NDJSON | {"home":1,"feeder":"\\\\N"}            | 7 1 \\N null
+            """)
+    void anExportsNullIsNotTakenForText(TextReader.Format format, String lines, String expected) throws IOException {
+        assertThat(firstRow(format, lines)).startsWith(expected);
+    }
+
     @Test
     void aQuotedTextOfTwoLinesMayComeBeforeAnotherValue() throws IOException {
         assertThat(firstRow(TextReader.Format.CSV, "since,home,feeder,fuse/2,1,\"north/gate\",3/"))
