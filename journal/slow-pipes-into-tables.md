@@ -14,4 +14,18 @@
 
 **Test.** `TableStampTest.onlyAPipesRowsGetANewTimeAndOnlyBeforeTheyWouldBeLate`.
 
-**Left.** An independent test noted, by reading, that within one step a key's second change is a `conflict`, and a row loses to another sender's change from earlier in that step. A new time after each pause would cure both, but an export that pauses would then no longer take effect at once. That was not tried. `TableStampTest.aPipesRowIsDatedAfterAnotherSendersEarlierChange` is expected to fail.
+## A row was dated before it was written
+
+**Found by** an independent test, by reading: within one step a key's second change is a `conflict`, and a row loses to another sender's change from earlier in that step. On three nodes, a pipe that changed one key three times, with pauses, got two conflicts.
+
+**Cause.** A row's time depended on how old the last one was, and not on when the row came.
+
+**Fix.** `Pipe` knows when it has to wait for its writer. The first bytes after a wait, and the very first, renew the time. The end of the pipe does not, or a last line with no line end would be dated apart from the rest. The same pipe now saves all three changes.
+
+**Not chosen.** Reading the clock for every row is simpler and leaves nothing open. But `ingest < file` and `cat file | ingest` would lose their one time, and whether a key's second row is a `conflict` would depend on the parser's speed. With the fix, 99,902 rows kept one time through `<`, `cat`, `zcat` and as gzip, in one run of each on busy cores.
+
+**Cost.** An export whose writer is slower than the load takes effect in steps, even if it is short. If it has a key twice, with a pause between, the later row wins, where it was a `conflict`.
+
+**Tests.** `TableStampTest.aPipesRowsAreDatedWhenTheyComeAndThoseThatComeTogetherAlike`, `aPipeWithNoPauseHasOneTime` and `aPauseDoesNotTakeBackALead`.
+
+**Left.** A pipe that is never found empty keeps its time for half the lateness. It may be a file, which is promised one time, or a feed that outruns the load, and the bytes are the same. `aBusyPipesRowIsDatedAfterAnotherSendersEarlierChange` is expected to fail. A manual clock is still read only when the command starts.

@@ -96,7 +96,7 @@ final class IngestCommand implements Callable<Integer> {
                 SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
             Destination destination = Destination.of(writer, api.withPatience(PATIENCE), stream);
-            checkClock(status);
+            checkClock(status, writer.schema());
             Report report = new Report(
                     writer.schema(),
                     sources.stream().map(Source::name).toList(),
@@ -179,11 +179,7 @@ final class IngestCommand implements Callable<Integer> {
         TextSeries series = new TextSeries(
                 schema, texts, () -> wallClock ? OptionalLong.of(System.currentTimeMillis()) : OptionalLong.empty());
         for (int file = 0; file < sources.size(); file++) {
-            boolean live = inputs.isLive(sources.get(file));
-            if (stamp != null) {
-                series.stampWith(() -> stamp.timeMs(live));
-            }
-            inputs.read(file, sources.get(file), series, load);
+            inputs.read(file, sources.get(file), series, stamp, load);
         }
     }
 
@@ -220,7 +216,7 @@ final class IngestCommand implements Callable<Integer> {
         return Path.of(named == null || named.isEmpty() ? byDefault : named);
     }
 
-    private void checkClock(ClusterStatus status) {
+    private void checkClock(ClusterStatus status, StreamSchema schema) {
         if (replay && !streamIn(status).clock().equals("manual")) {
             throw new IllegalArgumentException(
                     "--replay needs a stream with 'clock: manual', and " + stream + " has a wall clock");
@@ -229,8 +225,16 @@ final class IngestCommand implements Callable<Integer> {
                         .anyMatch(each ->
                                 each.name().equals(stream) && each.clock().equals("manual") && each.now() == null)) {
             throw new IllegalStateException(
-                    "the manual clock of " + stream + " has not started: add --replay to drive it from the data");
+                    "the manual clock of " + stream + " has not started: " + howToStart(schema));
         }
+    }
+
+    static String howToStart(StreamSchema schema) {
+        String advice = "add --replay to drive it from the data";
+        return schema.ofTable()
+                ? advice + ". If the rows have no time, also say from when they hold, with --set "
+                        + schema.columns().get(schema.timeColumn()).name() + "=TIME"
+                : advice;
     }
 
     private ClusterStatus.StreamStatus streamIn(ClusterStatus status) {

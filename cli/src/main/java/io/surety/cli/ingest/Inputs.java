@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
 public final class Inputs implements Closeable {
@@ -54,11 +55,15 @@ public final class Inputs implements Closeable {
         return source.live() && !copies.containsKey(source);
     }
 
-    /** Gives the load all the rows of one of the series' texts. */
-    public void read(int file, Source source, TextSeries texts, Load load) throws IOException, InterruptedException {
+    /** Gives the load all the rows of one of the series' texts. A stamp dates those that have no time. */
+    public void read(int file, Source source, TextSeries texts, @Nullable TableStamp stamp, Load load)
+            throws IOException, InterruptedException {
         var _ = check(source);
-        try (Pipe pipe = isLive(source) ? new Pipe(openPipe(source)) : null;
+        try (Pipe pipe = isLive(source) ? new Pipe(openPipe(source), stamp == null ? () -> {} : stamp::renew) : null;
                 InputStream in = pipe != null ? pipe.text() : open(source)) {
+            if (stamp != null) {
+                texts.stampWith(() -> stamp.timeMs(pipe != null));
+            }
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
                 pipe.idler = load::idle;

@@ -23,8 +23,13 @@ final class Pipe extends ProxyInputStream {
     Step passOn = () -> {};
     Idler idler = () -> false;
 
-    Pipe(InputStream in) {
+    private final Runnable resumed;
+    private boolean waited = true;
+
+    /** @param resumed runs when the first bytes have come, and the first after each wait, before they are parsed */
+    Pipe(InputStream in, Runnable resumed) {
         super(in);
+        this.resumed = resumed;
     }
 
     /** Its bytes, inflated if they are gzip. */
@@ -36,11 +41,20 @@ final class Pipe extends ProxyInputStream {
     @Override
     protected void beforeRead(int bytes) throws IOException {
         if (in.available() == 0) {
+            waited = true;
             passRowsOn();
             boolean busy = true;
             while (busy && in.available() == 0) {
                 busy = idler.idle();
             }
+        }
+    }
+
+    @Override
+    protected void afterRead(int bytes) {
+        if (waited && bytes > 0) {
+            waited = false;
+            resumed.run();
         }
     }
 

@@ -61,10 +61,15 @@ public final class TableStamp implements AutoCloseable {
                 : new TableStamp(() -> nowMs, 0, schema.latenessMs(), null);
     }
 
-    /** A live row is a pipe's, which may come at any time and gets a new one rather than be late. */
-    public long timeMs(boolean live) {
+    /** What a pipe brings after a pause is newer than any change that others made meanwhile. */
+    void renew() {
+        timeMs = Math.max(timeMs, clockMs.getAsLong());
+    }
+
+    /** A live row is a pipe's, which may go on with no pause, and gets a new time rather than be late. */
+    long timeMs(boolean live) {
         if (live && clockMs.getAsLong() - timeMs > latenessMs / 2) {
-            timeMs = clockMs.getAsLong();
+            renew();
         }
         if (!used) {
             used = true;

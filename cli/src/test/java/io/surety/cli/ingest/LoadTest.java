@@ -865,7 +865,7 @@ class LoadTest {
                 Load load = Load.direct(stream, new Report(SCHEMA, List.of("a"), null))) {
             Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, source.live());
             TextSeries series = new TextSeries(SCHEMA, List.of(text), OptionalLong::empty);
-            assertThatIOException().isThrownBy(() -> inputs.read(0, source, series, load));
+            assertThatIOException().isThrownBy(() -> inputs.read(0, source, series, null, load));
         }
         assertThat(stream.saved).isEmpty();
     }

@@ -103,7 +103,7 @@ class PipeTest {
     }
 
     private static String textOf(byte[] bytes) throws IOException {
-        try (InputStream text = new Pipe(new ByteArrayInputStream(bytes)).text()) {
+        try (InputStream text = new Pipe(new ByteArrayInputStream(bytes), () -> {}).text()) {
             return new String(text.readAllBytes(), UTF_8);
         }
     }
@@ -175,7 +175,12 @@ class PipeTest {
             public void close() {}
         };
         try (Inputs inputs = new Inputs(patience)) {
-            inputs.read(0, new Source("-"), new TextSeries(LoadTest.SCHEMA, List.of(text), OptionalLong::empty), load);
+            inputs.read(
+                    0,
+                    new Source("-"),
+                    new TextSeries(LoadTest.SCHEMA, List.of(text), OptionalLong::empty),
+                    null,
+                    load);
         } finally {
             System.setIn(before);
         }

@@ -1,15 +1,32 @@
 package io.surety.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.Text;
+import io.surety.server.text.TextOptions;
+import io.surety.server.text.TextReader.Format;
+import io.surety.server.text.TextSeries;
+import io.surety.sql.ManifestCompiler;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +34,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableStampTest {
+    private static final StreamSchema HOMES = ManifestCompiler.compile(
+                    "tables: {homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, time: since, key: [home], lateness: 5s}}",
+                    new Manifest(List.of(), List.of()))
+            .streams()
+            .getFirst()
+            .schema();
+
     private final AtomicLong clockMs = new AtomicLong();
 
     @TempDir
@@ -88,8 +112,65 @@ class TableStampTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a pipe keeps one time for half the lateness", withExceptions = AssertionError.class)
-    void aPipesRowIsDatedAfterAnotherSendersEarlierChange() {
+    void aPipesRowsAreDatedWhenTheyComeAndThoseThatComeTogetherAlike() throws Exception {
+        assertThat(pipedTimes(0, "home,feeder\n1,a\n2,a\n", "1,b\n3,", "b\n4,b"))
+                .containsExactly(1000L, 1000L, 2000L, 3000L, 3000L);
+    }
+
+    @Test
+    void aPipeWithNoPauseHasOneTime() throws Exception {
+        assertThat(pipedTimes(0, "home,feeder\n" + "17,north\n".repeat(50_000)))
+                .hasSize(50_000)
+                .containsOnly(1000L);
+        assertThat(clockMs).hasValueGreaterThan(1000);
+    }
+
+    @Test
+    void aPauseDoesNotTakeBackALead() throws Exception {
+        assertThat(pipedTimes(1500, "home,feeder\n1,a\n", "1,b\n")).containsExactly(1500L, 2000L);
+    }
+
+    /** Each piece comes after a pause, at the next whole second. Taking rows takes a millisecond. */
+    private List<Long> pipedTimes(long leadMs, String... pieces) throws IOException, InterruptedException {
+        List<InputStream> writes = new ArrayList<>();
+        for (String piece : pieces) {
+            long writtenMs = (writes.size() + 1) * 1000L;
+            writes.add(new ProxyInputStream(new ByteArrayInputStream(piece.getBytes(UTF_8))) {
+                @Override
+                protected void beforeRead(int bytes) {
+                    clockMs.accumulateAndGet(writtenMs, Math::max);
+                }
+            });
+        }
+        List<Long> times = new ArrayList<>();
+        Load load = new Load() {
+            @Override
+            public void add(int file, Chunk chunk) {
+                clockMs.incrementAndGet();
+                Arrays.stream(chunk.readings().longs(0), 0, chunk.readings().size())
+                        .forEach(times::add);
+            }
+
+            @Override
+            public void close() {}
+        };
+        Text text = new Text(Format.CSV, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
+        TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
+        InputStream before = System.in;
+        System.setIn(new SequenceInputStream(Collections.enumeration(writes)));
+        try (Inputs inputs = new Inputs(Duration.ZERO)) {
+            inputs.read(0, new Source("-"), series, stamp("here", leadMs), load);
+        } finally {
+            System.setIn(before);
+        }
+        return times;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a pipe with no pause may be a file, which has one time",
+            withExceptions = AssertionError.class)
+    void aBusyPipesRowIsDatedAfterAnotherSendersEarlierChange() {
         try (TableStamp pipe = stamp("here", 0)) {
             assertThat(pipe.timeMs(true)).isZero();
             clockMs.set(1000);
