@@ -54,7 +54,7 @@ final class Matches {
                         latest,
                         Box.both(
                                 own,
-                                at(seconds -> Math.max(start, seconds.getMin()), join, side)
+                                at(seconds -> Math.max((double) start, seconds.getMin()), join, side)
                                         .orElse(UNCLEAR)));
     }
 
