@@ -11,3 +11,9 @@
 **Test.** `LostSecondsTest.aRemovalThatIsOverGivesNoGapWhenAllNodesStartAndOneIsEmpty`.
 
 **Cost.** A few more changes of the map after a removal. If all nodes stop before a live stream has closed another second, and one then starts empty, it still gets a gap.
+
+## An idle stream never recovered
+
+An independent test of this fix saw, by reading, that a stream whose manual clock stands still, or that is deleted, closes no later slide and so stays on the list. Its own results came to no harm: a test for a false gap passed unchanged. But MQTT sessions ask whether the list is empty. So long after a removal, one empty disk at a start of all nodes began a new era of theirs, and a resent message counted twice.
+
+The controller now also empties the list once no replica is missing and the cluster can lose as many nodes as it is set to. `SessionGroupsTest.soItIsWhenAllStartWithOneEmptyLongAfterARemoval` shows it in two of its six seeds, in which the empty node joins before the others are whole.

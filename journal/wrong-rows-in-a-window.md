@@ -12,6 +12,16 @@ A task is suspect if 0.3.0 skipped a check of its rows that is now made, or if a
 
 **Test.** The cases `readers` and `index` of `audit.leftovers`, on the released build. Both failed before. A reader of a sound `INTEGRAL` beside an `AVG` gets no gap.
 
+## The suspicion was not kept
+
+An independent test of this fix found two readers that were still wrong and `exact`. One was added after the upgrade, and began from the suspect's retained results. The other read an hourly task that the upgrade had failed for its [wrong plan](wrong-plans-of-0.3.0.md). We had assumed that such a failure covers the readers, but it reaches them only with the task's next result, 59 of theirs later.
+
+The gap had been handed out once, to the streams of that moment. Now the task's entry keeps `suspectThrough`, and each derived stream that starts takes a gap from it. A wrong plan makes a task suspect too. So does having counted a suspect result before the upgrade: those results keep their clean labels, and a third task may read them. `restatedAfter` would not do as the mark, since every sound `INTEGRAL` has it. The mark is not in the plan, so a task that begins afresh loses it.
+
+**Test.** The case `windows` of `audit.leftovers`, which failed before. It names the exact results with a gap, for five readers.
+
+**Cost.** One optional number for each task in the map.
+
 ## Wrapped sums
 
 These stay [unlabelled](partial-sums-that-wrapped.md). As `DECIMAL(14,12)`, 200,000 readings of 50 leave the same partial row as 200,000 whose mean is -42.23, so no later release can tell which is right. A gap wherever one cannot be ruled out was weighed on paper:

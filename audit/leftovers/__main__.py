@@ -19,6 +19,7 @@ CASES = {
     "halts": (logs.halts, "-Xmx2g"),
     "plans": (plans.wrong_plans, "-Xmx512m"),
     "readers": (plans.rows_passed_on, "-Xmx512m"),
+    "windows": (plans.wrong_plan_in_windows, "-Xmx512m"),
     "index": (plans.shared_index, "-Xmx512m"),
 }
 

@@ -78,6 +78,31 @@ def rows_passed_on(user: User) -> None:
     expect("gaps", [user.has_gap(name, 300) for name in ("of_hiding", "of_sound")], [True, False])
 
 
+def wrong_plan_in_windows(user: User) -> None:
+    """Its one wrong result is counted by readers with a shorter step, before its next result can fail them."""
+
+    def over(source: str, seconds: int, total: str = "SUM") -> str:
+        window = f"HOP(TABLE {source}, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '{seconds}' SECOND)"
+        return f"SELECT home, {total}(half) AS half FROM {window} GROUP BY window_end, home"
+
+    user.declare(columns=COLUMNS | {"load": "DECIMAL(9,3)"})
+    user.add(wrong=WRONG["joined_key"], unread=WRONG["joined_key"], sound=f"SELECT home, SUM(load) AS half {MINUTE}")
+    user.add(longer=over("wrong", 20), shorter=over("wrong", 5))
+    user.start_clock()
+    user.save([(0, 1, 1, 1)])
+    user.seal(70)
+    user.expect_result("unread", 60, [[1, 0]])
+    user.expect_result("longer", 70, [[1, 0]])
+    user.expect_result("shorter", 70, [])
+
+    user.upgrade()
+    user.add(later=over("unread", 20), indirect=over("shorter", 10, "MAX"), of_sound=over("sound", 20))
+    user.seal(90)
+    for name, last in {"longer": 79, "shorter": 70, "later": 79, "indirect": 73, "of_sound": 70}.items():
+        gaps = [end for end in range(71, 91) if user.has_gap(name, end)]
+        expect(f"the gaps of {name}", gaps, list(range(71, last + 1)))
+
+
 def shared_index(user: User) -> None:
     """Two filters print alike, so the second task is given the first one's index."""
     draw = random.Random(1)

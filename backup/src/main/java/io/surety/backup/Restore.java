@@ -179,8 +179,7 @@ public final class Restore {
         map.tasksOf(stream.id())
                 .forEach(task -> decided.put(task.id(), control.decidedThrough(FeedId.results(task.id()))));
         long restored = Math.max(from + 1, StreamSchema.slideOf(nowMs));
-        long reached =
-                Math.max(restored, StreamSchema.slideOf(nowMs + source.schema().aheadMs()));
+        long reached = Math.max(restored, source.reachAt(nowMs));
         return new Backups.Gap(stream.id(), from, reached, decided, restored, null, null);
     }
 

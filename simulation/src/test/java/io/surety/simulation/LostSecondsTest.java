@@ -98,6 +98,24 @@ class LostSecondsTest {
                 .noneMatch(result -> result.get("quality").has("gap"));
     }
 
+    /** The second change would let the first terms be forgotten. */
+    @Test
+    void aLiveGapReachesReadingsThatWereSentBeforeAheadWasShortened() {
+        String live = "streams: " + HOMES.replace("10m, clock: manual", "%s, remember: 1s") + "}}";
+        start(live.formatted("5m"));
+        addTask("SELECT COUNT(*) AS a FROM " + window("homes") + " GROUP BY window_end");
+        grid.run(10);
+        long second = grid.simulation.nowMs() / 1000 + 290;
+        grid.apply(live.formatted("10s"));
+        grid.apply(live.formatted("5s"));
+        grid.run(200);
+        TwoLostNodes.loseAndRecover(grid, thirdReplica(), 3, 4);
+        grid.run(150);
+
+        assertThat(gapAt(second - START)).isNotEmpty();
+        assertThat(gapAt(second - START + 60)).isEmpty();
+    }
+
     private void start(String homes) {
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, " + TERMS + "}}");
         grid.apply(homes);

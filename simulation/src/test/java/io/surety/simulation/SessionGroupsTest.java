@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,30 @@ class SessionGroupsTest {
         cluster.simulation().runFor(5_000);
 
         assertThat(isTakenForAResend(1, false)).isTrue();
+    }
+
+    /** The idle stream closes no second that would show the removal to be over. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void soItIsWhenAllStartWithOneEmptyLongAfterARemoval(long seed) {
+        cluster = new SimulatedCluster(seed, 4, SNAPSHOT_OFTEN);
+        groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
+        Manifest idle = LiveCluster.manifest("clock: manual", "t priority: 0");
+        cluster.simulation().await(cluster.gateway(0).apply(idle, false));
+        cluster.simulation()
+                .await(cluster.gateway(0).advanceClock(idle.streams().getFirst().name(), 1_700_000_000_000L));
+        cluster.machine(3).kill();
+        cluster.simulation().runFor(10_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(3)));
+        cluster.simulation().runFor(60_000);
+        assertThat(isTakenForAResend(1, false)).isFalse();
+
+        IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
+        cluster.machine(2).disk().wipe();
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+
+        assertThat(isTakenForAResend(1, true)).isTrue();
     }
 
     @ParameterizedTest

@@ -194,8 +194,9 @@ final class StoredPlans {
             // Its rows may have come from another task's index, or lack the failure of a division by COUNT(*).
             plan = plan.restatingAfter(decidedThrough(task));
         }
-        StoredRows.labelReadersIfSuspect(draft, control.machine(), task);
-        draft.put(task.withPlan(plan));
+        TaskEntry carried = task.withPlan(plan);
+        draft.put(carried);
+        StoredRows.markIfSuspect(draft, control.machine(), carried);
     }
 
     private @Nullable Long decidedThrough(TaskEntry task) {

@@ -4,6 +4,7 @@ import io.surety.control.ControlMachine;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -14,6 +15,7 @@ import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.WindowAggregation;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,22 +25,42 @@ final class StoredRows {
     private StoredRows() {}
 
     /** Takes a task that 0.3.0 ran, before any further result is decided. */
-    static void labelReadersIfSuspect(Draft draft, ControlMachine machine, TaskEntry task) {
-        ClusterMap map = draft.map();
-        if (task.first() == null || !(ProjectionCheck.wasWronglySkipped(task.plan()) || sharedAnIndex(map, task))) {
+    static void markIfSuspect(Draft draft, ControlMachine machine, TaskEntry task) {
+        if (task.plan().fault() != null
+                || ProjectionCheck.wasWronglySkipped(task.plan())
+                || sharedAnIndex(draft.map(), task)) {
+            mark(draft, machine, task.id(), Long.MAX_VALUE);
+        }
+    }
+
+    /** Marks a task's decided results up to a slide, and those that counted them. Later readers inherit a gap from the marks. */
+    private static void mark(Draft draft, ControlMachine machine, long taskId, long limit) {
+        TaskEntry task = draft.map().task(taskId).orElseThrow();
+        if (task.first() == null) {
             return;
         }
-        long through = machine.decidedThrough(FeedId.globals(task.id()));
-        for (StreamEntry stream : map.startedStreams()) {
-            if (through >= task.first()
-                    && new Graph(map).upstreamOf(Source.stream(stream.name())).contains(Source.task(task.name()))) {
+        long through = task.resultThrough(
+                Math.max(task.start(), Math.min(limit, machine.decidedThrough(FeedId.globals(taskId)))));
+        if (through <= Objects.requireNonNullElse(task.suspectThrough(), task.start())) {
+            return;
+        }
+        draft.put(task.withSuspectThrough(through));
+        Graph graph = new Graph(draft.map());
+        for (StreamEntry stream : graph.map().startedStreams()) {
+            if (graph.upstreamOf(Source.stream(stream.name())).contains(Source.task(task.name()))) {
                 SortedMap<Long, Long> decided = new TreeMap<>();
-                map.tasksOf(stream.id())
+                graph.map()
+                        .tasksOf(stream.id())
                         .forEach(reader ->
                                 decided.put(reader.id(), machine.decidedThrough(FeedId.results(reader.id()))));
                 Backups.add(
                         draft,
                         new Backups.Gap(stream.id(), task.start(), through, decided, stream.origin(), null, null));
+            }
+        }
+        for (TaskEntry reader : graph.map().tasks()) {
+            if (graph.tasksRead(reader).stream().anyMatch(read -> read.id() == taskId)) {
+                mark(draft, machine, reader.id(), through + GlobalWindow.longestSeconds(reader.plan()) - 1);
             }
         }
     }

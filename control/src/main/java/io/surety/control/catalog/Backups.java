@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.query.graph.Source;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -143,17 +144,24 @@ public record Backups(
         replacePins(draft, pin -> pin.isOlderThan(PIN_LASTS_MS, draft), List.of());
     }
 
-    /** A derived stream that starts after a restore lacks what the streams behind it lack. */
+    /** A derived stream that starts later lacks what the streams behind it lack, and may read suspect results. */
     static void inheritGaps(Draft draft, StreamEntry derived) {
         ClusterMap map = draft.map();
         Backups before = map.backups();
-        List<Gap> inherited = new Graph(map)
+        Stream<Gap> suspect = new Graph(map)
+                .upstreamOf(Source.stream(derived.name())).stream()
+                        .filter(source -> source.kind() == Source.Kind.TASK)
+                        .flatMap(source -> map.task(source.name()).stream())
+                        .flatMap(task -> Stream.ofNullable(task.suspectThrough())
+                                .map(through -> new Gap(derived.id(), task.start(), through, new TreeMap<>())));
+        Stream<Gap> lost = new Graph(map)
                 .streamsBehind(derived).stream()
                         .flatMap(source -> before.gaps.stream().filter(gap -> gap.streamId == source.id()))
-                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, null, gap.doubt))
-                        .distinct()
-                        .sorted(Comparator.comparingLong(Gap::from))
-                        .toList();
+                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, null, gap.doubt));
+        List<Gap> inherited = Stream.concat(suspect, lost)
+                .distinct()
+                .sorted(Comparator.comparingLong(Gap::from))
+                .toList();
         if (!inherited.isEmpty()) {
             // Derived streams come and go with their tasks, so their gaps must not pile up.
             Stream<Gap> needed =
@@ -198,6 +206,12 @@ public record Backups(
                     before.recovering.stream().filter(id -> id != stream.id()).toList();
             draft.put(new Backups(before.pins, before.gaps, before.waived, others));
         }
+    }
+
+    /** For when every part has all its copies again. A stream that is idle, or was deleted, closes no later slide. */
+    public static void endRecovery(Draft draft) {
+        Backups before = draft.map().backups();
+        draft.put(new Backups(before.pins, before.gaps, before.waived, List.of()));
     }
 
     public static void add(Draft draft, Gap gap) {

@@ -252,7 +252,7 @@ public final class CatalogEdits {
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
         StreamEntry stream = streamNamed(draft, (task == null ? wanted : task.definition()).stream());
         if (task == null) {
-            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of(), null);
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of(), null, null);
             draft.put(task);
             draft.record("added task " + wanted.name(), "requested");
             return new Applied.Change(

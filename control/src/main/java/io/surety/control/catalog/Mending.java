@@ -3,7 +3,6 @@ package io.surety.control.catalog;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
-import io.surety.protocol.StreamSchema;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.ArrayList;
@@ -91,10 +90,8 @@ public final class Mending {
             long floor = Math.max(
                     stream.origin(), draft.markOf(FeedId.blocks(stream.id(), 0)).floor());
             // A manual clock's open seconds wait for their readings to be sent again.
-            long reach = stream.definition().wallClock()
-                    ? StreamSchema.slideOf(
-                            draft.clusterTimeMs() + stream.schema().aheadMs())
-                    : draft.dueThrough(stream);
+            long reach =
+                    stream.definition().wallClock() ? stream.reachAt(draft.clusterTimeMs()) : draft.dueThrough(stream);
             long from = Long.MAX_VALUE;
             long to = Long.MIN_VALUE;
             for (PartitionEntry partition : stream.partitions()) {

@@ -81,7 +81,8 @@ final class Starts {
                 first,
                 task.earlierContracts(),
                 counts,
-                task.readersPriority()));
+                task.readersPriority(),
+                task.suspectThrough()));
         draft.advanceMark(FeedId.globals(task.id()), first - 1, first - 1);
         draft.advanceMark(FeedId.results(task.id()), first - 1, first - 1);
         if (keyed != null) {

@@ -104,10 +104,31 @@ public record StreamEntry(
         return terms;
     }
 
+    /** The last slide that may hold a reading at a time. It may have been saved under a longer {@code ahead} than today's. */
+    public long reachAt(long clockMs) {
+        return IntStream.range(forgotten() > 0 ? 1 : 0, rateLimits.size())
+                .mapToLong(index -> reachUnder(index, clockMs))
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Every partition has heard of the next terms by the time of their first slide. */
+    private long reachUnder(int index, long clockMs) {
+        long untilMs = index < adoptedFrom.size() ? Math.min(clockMs, adoptedFrom.get(index) * 1000) : clockMs;
+        return StreamSchema.slideOf(untilMs + aheadMsUnder(index));
+    }
+
+    private long aheadMsUnder(int index) {
+        return Objects.requireNonNull(rateLimits.get(index).timing()).aheadMs();
+    }
+
     /** Drops the changes that others had replaced by a slide. The first terms stay, since a partition's log begins by them. */
     public StreamEntry forgettingTermsBefore(long slide) {
-        int replaced =
-                (int) adoptedFrom.stream().skip(1).filter(from -> from <= slide).count();
+        // Terms that reached further than the newest do are needed until their readings are past too.
+        int over = (int) IntStream.range(0, adoptedFrom.size())
+                .takeWhile(index -> adoptedFrom.get(index) <= slide
+                        && (aheadMsUnder(index) <= schema().aheadMs() || reachUnder(index, Long.MAX_VALUE) <= slide))
+                .count();
+        int replaced = Math.max(0, over - 1);
         if (replaced == 0) {
             return this;
         }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierContracts those that still govern slides from before the definition last changed, oldest first
  * @param counts the ids of the counts that it reads. Empty for a task of an earlier release, which had one set for a measure.
  * @param readersPriority the highest among the tasks that are made from it; null if there are none
+ * @param suspectThrough the last result that an earlier release may have got wrong with no label; null if there is none
  */
 public record TaskEntry(
         long id,
@@ -23,7 +24,8 @@ public record TaskEntry(
         @Nullable Long first,
         List<EarlierContract> earlierContracts,
         List<Long> counts,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readersPriority) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readersPriority,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long suspectThrough) {
     public TaskEntry {
         counts = Objects.requireNonNullElse(counts, List.of());
     }
@@ -32,11 +34,15 @@ public record TaskEntry(
     public record EarlierContract(long through, Contract contract) {}
 
     public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
-        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts, readersPriority);
+        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts, readersPriority, suspectThrough);
     }
 
     TaskEntry withReadersPriority(@Nullable Integer priority) {
-        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, priority);
+        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, priority, suspectThrough);
+    }
+
+    public TaskEntry withSuspectThrough(long windowEnd) {
+        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, readersPriority, windowEnd);
     }
 
     public TaskEntry withPlan(QueryPlan plan) {

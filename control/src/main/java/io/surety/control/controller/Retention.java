@@ -32,6 +32,12 @@ final class Retention {
     static void advance(Draft draft, Survey survey, ControlMachine machine, Recorder recorder) {
         Backups.releaseAbandoned(draft);
         ClusterMap map = draft.map();
+        if (!map.backups().recovering().isEmpty()
+                && survey.missingReplicas(map).isEmpty()
+                && survey.canLose(map, node -> !draft.unreachable().contains(node))
+                        == map.redundancy().survive()) {
+            Backups.endRecovery(draft);
+        }
         for (StreamEntry stream : map.startedStreams()) {
             outputsBeside(map, stream)
                     .forEach(output ->
