@@ -605,3 +605,6 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A webhook's generation fell after going back to copies](webhook-generation-went-back.md)
 - [Wrong rows of 0.3.0 stayed in their readers' windows](wrong-rows-in-a-window.md)
 - [A waiting backup stopped every manual clock](backup-that-stopped-clocks.md)
+- [`ingest` advised an option that then refused the file](advice-to-replay.md)
+- [A database's null was saved as text](exported-nulls.md)
+- [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)

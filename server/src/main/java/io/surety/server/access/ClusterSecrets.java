@@ -116,7 +116,7 @@ public record ClusterSecrets(Path directory) {
                 Files.readString(authorityFile()), Files.readString(directory.resolve(AUTHORITY_KEY)));
         write(node.resolve(NodeSecrets.AUTHORITY), authority.certificate);
         Path hashes = node.resolve(NodeSecrets.TOKEN_HASHES);
-        if (!Files.exists(hashes)) {
+        if (!Files.isRegularFile(hashes)) {
             write(hashes, Files.readString(directory.resolve(NodeSecrets.TOKEN_HASHES)));
         }
         writePair(
