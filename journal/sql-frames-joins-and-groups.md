@@ -40,3 +40,5 @@
 **Cost.** Such a query, of a task that has lost results, is planned once more and calls Java for each compared value. A moving window longer than `retain` is now refused, and so is going back from rows that a value picks if the first of them is too old.
 
 **Test.** `ExpiredResultsTest`: its four marked tests pass, among about 100 new cases. Before the fix, 51 of them were not refused, and 4 were not answered rightly.
+
+A second independent test found more: a frame whose order is a bucket of time reads earlier peers, `IS NOT NULL` can pick a join's rows, and a `GROUP BY` with no sum loses keys above a `LIMIT`. Six of its nine queries had been refused before the first tester's wrong refusals were mended. Each repair of one side has so far opened the other, since the check infers from a plan what the user meant. `theEarlierPeersOfAFrameMustBeRetained` is marked.

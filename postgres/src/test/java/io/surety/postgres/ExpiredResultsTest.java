@@ -207,6 +207,14 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
+    @ExpectedToFail(value = "rows of one bucket are taken to come in order", withExceptions = AssertionError.class)
+    void theEarlierPeersOfAFrameMustBeRetained() {
+        refused("""
+                select total from (select window_end, sum(load) over (order by window_end::date desc) as total from loads) a
+                where window_end = to_timestamp(%d)""".formatted(FakeResults.NEWEST), "72000");
+    }
+
+    @Test
     void anotherTasksTimesMustBeRetained() {
         results.tables.add(FakeResults.KEPT);
         refused(
