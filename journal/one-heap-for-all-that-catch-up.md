@@ -31,3 +31,19 @@ Its collector's log showed 43 MB of arrays in 16 regions of 4 MiB: an array of o
 **Still open.** The finder's case of six partitions on 128 MB now waits. But its first, two partitions and 1.5 million keys on 96 MB, still ended the node, with 18 of its 24 regions held by large arrays. So half as much again is too little: an array just over 4 MiB takes twice its size. Counting double, or smaller regions for small heaps, should cure it. Neither was tried, and the first must not stop a full node that restarts on the same heap. No test shows this, since the simulation sees only charges.
 
 A node also reads all of its `raft` folder onto the heap when it starts. Keys take about a twentieth there, but a table's rows take half.
+
+## The bound stopped nodes whose heap had not changed
+
+**Found by** an independent test of this fix. A table was filled and emptied, others were filled, and all three nodes restarted on the same 128 MB. All then waited for ever for the empty table to fit.
+
+**Cause.** Its snapshot was of its peak. Such peaks were never on the heap together, but were priced together, with the surcharge. An unloaded replica cannot lead, so nobody applied the log that would have shrunk it.
+
+**Fix.** A fact now decides whether the estimate is used. A node records its heap's size in the file `heap` (`EarlierHeap`), and is held to what the heap can bear only if it now has less. A larger size is recorded at the start. A smaller one is recorded only once the node has caught up, so a second start on too small a heap waits too. With no record, as after an upgrade or a restore, nothing is held back.
+
+**Tests.** `SmallReturnTest.allServeAgainOnTheHeapThatTheyRanOn` failed in the same words without the fix. Twelve emptied streams did not show the bug: those that fitted were loaded, shrank, and made room for the rest. It takes full partitions that open first. `aSecondStartOnTheSmallHeapWaitsToo` guards the record.
+
+**Cost, and still open.**
+
+- A node that was always far smaller than its peers again takes everything if a partition needs it. `oneThatWasAlwaysSmallStaysWithinItsHeapIfItsPartitionNeedsIt` passed before this change, and is marked. To cure it, a replica must know the heap that the leader's entries were sized for.
+- If all nodes come back with less heap, however little less, stale snapshots can still make them wait. The earlier heap ends that.
+- Going to four partitions had weakened `itPassesItsBudgetIfItsPartitionNeedsIt`: with one, a node of 36 MiB waits. `itPassesItsBudgetForOneLargePartitionToo` is that case, marked.

@@ -193,6 +193,7 @@ final class Member {
         Loop loop = services.links().platform().mainLoop();
         loop.when(waitingFor(_ -> {}), reasons -> {
             if (reasons.isEmpty() && wasWhole) {
+                services.partitionHeap().caughtUp();
                 loop.when(
                         services.feeds().secure(true), _ -> control().joining().caughtUp());
             } else {

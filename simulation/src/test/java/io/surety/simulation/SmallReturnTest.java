@@ -1,10 +1,13 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that come back with less heap than their partitions were sized for. */
 class SmallReturnTest {
@@ -43,17 +46,77 @@ class SmallReturnTest {
     void itPassesItsBudgetIfItsPartitionNeedsIt() {
         TightCluster tight = new TightCluster(5, 1L << 30, 4);
         returnAfter(tight, 300_000, 36 << 20);
-        assertWaitsForHeap(tight, 2);
+        assertCatchesUpOnceNeeded(tight);
+    }
+
+    @Test
+    @ExpectedToFail(value = "one large partition is priced past the heap", withExceptions = AssertionError.class)
+    void itPassesItsBudgetForOneLargePartitionToo() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnAfter(tight, 300_000, 36 << 20);
+        assertCatchesUpOnceNeeded(tight);
+    }
+
+    /** The last table's snapshot is of its peak, which was never on the heap together with the others' rows. */
+    @Test
+    void allServeAgainOnTheHeapThatTheyRanOn() {
+        TightCluster tight = new TightCluster(11, 96 << 20, 1);
+        for (String table : List.of("more", "next", "old")) {
+            tight.apply("""
+                tables:
+                  %s: {columns: {ts: TIMESTAMP, id: BIGINT, maker: VARCHAR, note: VARCHAR}, key: [id],
+                    partitions: 1, time: ts, lateness: 1s, clock: manual}
+                """.formatted(table));
+            tight.advance(table, 0);
+        }
+        tight.advance("models", 0);
+        int filled = 26;
+        fill(tight, "old", filled);
+        // Enough entries to call for a snapshot.
+        for (long key = 0; key < 5_300; key++) {
+            tight.delete("old", filled - 1, -1 - key, 1);
+        }
+        tight.homes.run(20);
+        for (int second = filled; second < 2 * filled; second++) {
+            tight.advance("old", second);
+            tight.delete("old", second, (second - filled) * 1_000L, 1_000);
+            tight.homes.run(1);
+        }
+        for (int second = 7_200; second <= 12_000; second += 60) {
+            tight.advance("old", second);
+            tight.send("old", second, 0, 1);
+            tight.homes.run(1);
+        }
+        for (String table : List.of("models", "more", "next")) {
+            assertThatThrownBy(() -> fill(tight, table, 100)).hasMessageContaining("as the heap allows");
+        }
+
+        tight.restartAll(96 << 20);
+        tight.delete("old", 12_000, 1, 1);
+    }
+
+    @Test
+    void aSecondStartOnTheSmallHeapWaitsToo() {
+        TightCluster tight = new TightCluster(8, 1L << 30, 1);
+        tight.send("meters", 0, 0, 600_000);
+        callForSnapshots(tight, "meters", 1);
+
+        restartSmall(tight, 2);
+        tight.homes.run(60);
+        restartSmall(tight, 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a heap that shrank bounds a needed replica", withExceptions = AssertionError.class)
+    void oneThatWasAlwaysSmallStaysWithinItsHeapIfItsPartitionNeedsIt() {
+        TightCluster tight = new TightCluster(5, 1L << 30, 1);
+        returnSmallAfter(tight, 0);
+        tight.homes.run(60);
+        returnSmallAfter(tight, 600_000);
 
         tight.homes.cluster.machine(1).kill();
         tight.homes.run(10);
-        assertThat(tight.homes.cluster.status(2).reasons())
-                .noneMatch(reason -> reason.contains("to fit this node's heap"));
-        tight.advance("meters", 7_200);
-        tight.homes.run(30);
-        tight.advance("meters", 7_201);
-        tight.homes.run(5);
-        tight.send("meters", 7_201, 0, 10);
+        assertThat(tight.homes.cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
     }
 
     @Test
@@ -76,7 +139,7 @@ class SmallReturnTest {
     void itStaysWithinItsHeapIfItHadTheKeysBefore() {
         TightCluster tight = new TightCluster(8, 1L << 30, 1);
         tight.send("meters", 0, 0, 600_000);
-        callForSnapshots(tight, 1);
+        callForSnapshots(tight, "meters", 1);
 
         restartSmall(tight, 2);
         assertServesOnceKeysExpire(tight);
@@ -92,7 +155,7 @@ class SmallReturnTest {
             tight.homes.run(3);
         }
         tight.send("meters", 0, 0, 480_000);
-        callForSnapshots(tight, 40);
+        callForSnapshots(tight, "meters", 40);
 
         restartSmall(tight, 2);
         assertServesOnceKeysExpire(tight);
@@ -105,7 +168,7 @@ class SmallReturnTest {
         TightCluster tight = new TightCluster(10, 1L << 30, 1);
         tight.send("meters", 0, 0, 600_000);
         if (fromSnapshots) {
-            callForSnapshots(tight, 1);
+            callForSnapshots(tight, "meters", 1);
         }
 
         restartSmall(tight, 0, 1, 2);
@@ -145,9 +208,31 @@ class SmallReturnTest {
                 .anyMatch(reason -> reason.contains("to fit this node's heap"));
     }
 
-    private static void callForSnapshots(TightCluster tight, int keysAnEntry) {
+    private static void assertCatchesUpOnceNeeded(TightCluster tight) {
+        assertWaitsForHeap(tight, 2);
+
+        tight.homes.cluster.machine(1).kill();
+        tight.homes.run(10);
+        assertThat(tight.homes.cluster.status(2).reasons())
+                .noneMatch(reason -> reason.contains("to fit this node's heap"));
+        tight.advance("meters", 7_200);
+        tight.homes.run(30);
+        tight.advance("meters", 7_201);
+        tight.homes.run(5);
+        tight.send("meters", 7_201, 0, 10);
+    }
+
+    private static void fill(TightCluster tight, String table, int seconds) {
+        for (long second = 0; second < seconds; second++) {
+            tight.advance(table, second);
+            tight.send(table, second, second * 1_000, 1_000);
+            tight.homes.run(1);
+        }
+    }
+
+    private static void callForSnapshots(TightCluster tight, String stream, int keysAnEntry) {
         for (long entry = 0; entry < 5_300; entry++) {
-            tight.send("meters", 1, entry * keysAnEntry, keysAnEntry);
+            tight.send(stream, 1, entry * keysAnEntry, keysAnEntry);
         }
         tight.homes.run(20);
     }

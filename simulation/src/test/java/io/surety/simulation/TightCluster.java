@@ -73,6 +73,14 @@ final class TightCluster {
 
     /** Saves a row for each of some keys. A meter's model has its own number, and other values are random. */
     void send(String source, long second, long firstKey, int keys) {
+        send(source, second, firstKey, keys, false);
+    }
+
+    void delete(String table, long second, long firstKey, int keys) {
+        send(table, second, firstKey, keys, true);
+    }
+
+    private void send(String source, long second, long firstKey, int keys, boolean deletes) {
         StreamRoute route = homes.simulation.await(gateway().route(source));
         RandomGenerator random = homes.simulation.random();
         ReadingBatch batch = new ReadingBatch(route.schema(), 0);
@@ -80,7 +88,10 @@ final class TightCluster {
             int row = batch.addRow();
             batch.longs(0)[row] = (START + second) * 1000;
             batch.longs(1)[row] = key;
-            if (route.schema().ofTable()) {
+            if (deletes) {
+                batch.setNull(row, 2);
+                batch.setNull(row, 3);
+            } else if (route.schema().ofTable()) {
                 byte[] note = new byte[120];
                 random.nextBytes(note);
                 batch.strings(2)[row] = "maker " + key % 2;

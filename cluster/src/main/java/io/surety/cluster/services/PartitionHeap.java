@@ -88,6 +88,7 @@ public final class PartitionHeap {
     private final Links links;
     private final ControlView control;
     private final HeapBudget budget;
+    private final EarlierHeap earlier;
     private final AtomicLong keyBytes = new AtomicLong();
 
     /** What all partitions hold, {@link #withUnusedEnds}. */
@@ -108,6 +109,7 @@ public final class PartitionHeap {
         this.links = links;
         this.control = control;
         this.budget = links.platform().heap();
+        this.earlier = new EarlierHeap(links.platform());
         links.rpc().serve(WARN, warning -> hear(warning, warnings));
         links.rpc().serve(SPILL, warning -> hear(warning, spillRequests));
         links.platform().mainLoop().schedule(TICK_MS, this::tick);
@@ -116,6 +118,11 @@ public final class PartitionHeap {
     private CompletableFuture<Boolean> hear(Warning warning, Map<String, Heard> news) {
         news.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
         return CompletableFuture.completedFuture(true);
+    }
+
+    /** Called on the main loop, once every replica of the node has. */
+    public void caughtUp() {
+        earlier.caughtUp();
     }
 
     /** For so long, has this node's partitions spill until they fit. */
@@ -154,7 +161,7 @@ public final class PartitionHeap {
 
         /**
          * How much a replica that is catching up may grow: to its floor, or to the most that any leader would have been
-         * allowed for the node's partitions. One that its group needs may go on to what the heap can bear.
+         * allowed for the node's partitions. One that its group needs may go on: to what the heap can bear, if that has shrunk.
          */
         public long spareToCatchUp(boolean needed) {
             long promised = reservedBytes.get() - reserved.get();
@@ -166,6 +173,10 @@ public final class PartitionHeap {
                             budget.mostForIngest() - (derived ? derivedRows : readings),
                             budget.limitBytes() - readings - derivedRows);
             long own = held.bytes;
+            if (!earlier.wasLarger()) {
+                // Stored snapshots may be of peaks that never met, and only a replica that goes on can shrink its own.
+                return needed ? Long.MAX_VALUE : Math.max(floorBytes() - own, allowed);
+            }
             long others = spreadBytes.get() - withUnusedEnds(own) + promised;
             long borne = withoutUnusedEnds(budget.bearableBytes() - others) - own;
             return Math.max(floorBytes() - own, needed ? borne : Math.min(allowed, borne));
