@@ -608,3 +608,5 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [`ingest` advised an option that then refused the file](advice-to-replay.md)
 - [A database's null was saved as text](exported-nulls.md)
 - [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)
+- [The sink converted a record again without its headers](sink-reran-without-headers.md)
+- [Two seeds that failed, and are open](two-open-seeds.md)

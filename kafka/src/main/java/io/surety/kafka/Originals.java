@@ -3,6 +3,7 @@ package io.surety.kafka;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,13 @@ final class Originals {
     static byte @Nullable [] keyOf(SinkRecord record) {
         return ACCESS.get(record.getClass())
                 .map(access -> (byte[]) originalOf(record, access).key())
+                .orElse(null);
+    }
+
+    /** Null if they are not to be had. */
+    static @Nullable Headers headersOf(SinkRecord record) {
+        return ACCESS.get(record.getClass())
+                .map(access -> originalOf(record, access).headers())
                 .orElse(null);
     }
 

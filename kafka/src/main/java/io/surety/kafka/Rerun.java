@@ -5,6 +5,7 @@ import static io.surety.kafka.Internals.fieldOf;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -31,26 +32,32 @@ interface Rerun {
             Converter values = (Converter) fieldOf(context.errantRecordReporter(), "valueConverter");
             Object chain = fieldOf(fieldOf(context, "sinkTask"), "transformationChain");
             List<?> stages = (List<?>) fieldOf(chain, "transformationStages");
-            return (record, bytes, edit) -> {
-                String topic = record.originalTopic();
-                SchemaAndValue key = keys.toConnectData(topic, Originals.keyOf(record));
-                SchemaAndValue value = edit.apply(values.toConnectData(topic, bytes));
-                if (value == null) {
-                    return null;
-                }
-                return through(
-                        stages,
-                        record.newRecord(
-                                topic,
-                                record.originalKafkaPartition(),
-                                key.schema(),
-                                key.value(),
-                                value.schema(),
-                                value.value(),
-                                record.timestamp()));
-            };
+            return of(keys, values, stages);
         });
         return Objects.requireNonNullElse(rerun, NONE);
+    }
+
+    static Rerun of(Converter keys, Converter values, List<?> stages) {
+        return (record, bytes, edit) -> {
+            String topic = record.originalTopic();
+            // They may hold the schemas' ids.
+            Headers headers = Originals.headersOf(record);
+            SchemaAndValue key = keys.toConnectData(topic, headers, Originals.keyOf(record));
+            SchemaAndValue value = edit.apply(values.toConnectData(topic, headers, bytes));
+            if (value == null) {
+                return null;
+            }
+            return through(
+                    stages,
+                    record.newRecord(
+                            topic,
+                            record.originalKafkaPartition(),
+                            key.schema(),
+                            key.value(),
+                            value.schema(),
+                            value.value(),
+                            record.timestamp()));
+        };
     }
 
     private static @Nullable SinkRecord through(List<?> stages, SinkRecord given) throws ReflectiveOperationException {

@@ -1,0 +1,37 @@
+package io.surety.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.storage.StringConverter;
+import org.junit.jupiter.api.Test;
+
+class RerunTest {
+    @Test
+    void theConvertersGetTheHeadersThatKafkaHas() throws ReflectiveOperationException {
+        ConsumerRecord<byte[], byte[]> original = new ConsumerRecord<>("in", 0, 0, new byte[0], new byte[0]);
+        original.headers().add("key.id", new byte[] {1}).add("value.id", new byte[] {2});
+        SinkRecord record =
+                new Converted(new Converted.Context(original), new SinkRecord("in", 0, null, null, null, null, 0));
+        Rerun rerun = Rerun.of(readingHeader("key.id"), readingHeader("value.id"), List.of());
+        assertThat(rerun.with(record, original.value(), value -> value))
+                .extracting(SinkRecord::key, SinkRecord::value)
+                .containsExactly((byte) 1, (byte) 2);
+    }
+
+    private static Converter readingHeader(String name) {
+        return new StringConverter() {
+            @Override
+            public SchemaAndValue toConnectData(String topic, Headers headers, byte[] value) {
+                return new SchemaAndValue(
+                        Schema.INT8_SCHEMA, headers.lastHeader(name).value()[0]);
+            }
+        };
+    }
+}
