@@ -69,13 +69,11 @@ class LatecomersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
     void aLoneStragglerIsAwaitedIfANodeWasKilled() {
         assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).kill());
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
     void aLoneStragglerIsAwaitedIfANodeWasPaused() {
         assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).pause(30_000));
     }
@@ -88,6 +86,12 @@ class LatecomersTest {
         live.simulation.runFor(2_000);
 
         assertThat(delaysMsAfter(4_000, 0)).allMatch(delayMs -> delayMs < 300);
+    }
+
+    @Test
+    void norDoesOneThatHadOtherDevices() {
+        live.simulation.await(live.cluster.gateway(2).devicesCameBack(route.id(), slide - 2, 1));
+        aLostNodeDelaysNoResultThoughAHomeIsSwitchedOff();
     }
 
     @Test
@@ -127,7 +131,8 @@ class LatecomersTest {
     }
 
     private void assertStragglerIsAwaitedAfter(Runnable fault) {
-        comeBack(slide - 2, -500, 1);
+        live.simulation.await(live.cluster.gateway(2).devicesCameBack(route.id(), slide - 2, 1));
+        live.simulation.runFor(20);
         stayAway(9_000);
         fault.run();
         live.simulation.runFor(15_000);

@@ -95,11 +95,24 @@ final class WaitingSenders {
     private final Map<Long, Spell> spells = new HashMap<>();
     private final Map<Long, Spell> untoldSpells = new LinkedHashMap<>();
     private final Latecomers latecomers = new Latecomers();
+    private final PeersDevices peersDevices;
     private boolean roundIsDue;
 
     WaitingSenders(Links links, ControlView control) {
         this.links = links;
         this.control = control;
+        peersDevices = new PeersDevices(links, this::expectDevicesOf);
+    }
+
+    private void expectDevicesOf(long streamId) {
+        long now = links.clock().nowMs() / 1000;
+        List<Long> slides = java.util.stream.LongStream.rangeClosed(now - 3, now + 3)
+                .boxed()
+                .toList();
+        control.map().stream(streamId)
+                .filter(stream -> longestHoldMs(stream) > 0)
+                .ifPresent(stream ->
+                        tell(stream, HashRange.ALL, blocks -> new Notice(blocks, slides, LONGEST_BACKOFF_MS, false)));
     }
 
     /** A batch counts as held up if its verdicts are slow, or if it is pushed back. */
@@ -138,6 +151,7 @@ final class WaitingSenders {
     }
 
     void noteLatecomers(StreamEntry stream, long slide, int devices) {
+        control.map().nodes().forEach(node -> peersDevices.declareTo(node.id(), stream.id()));
         long ageMs = links.clock().nowMs() - slide * 1000;
         if (ageMs >= stream.schema().latenessMs() / 2 && ageMs < longestHoldMs(stream)) {
             long nowMs = links.platform().clock().monotonicMs();
