@@ -609,4 +609,5 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A database's null was saved as text](exported-nulls.md)
 - [A gap ended too soon once `ahead` had been shortened](gap-after-a-shorter-ahead.md)
 - [The sink converted a record again without its headers](sink-reran-without-headers.md)
-- [Two seeds that failed, and are open](two-open-seeds.md)
+- [A node halted though no decision was lost](halt-after-a-forced-removal.md)
+- [More silent keys made a second less short](unproven-keys-hid-proven-ones.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Both converters get the headers that Kafka has.
 
-**Test.** `RerunTest`.
+**Tests.** `RerunTest`. Both of the finder's scripts failed before, and pass now.
 
-**Open.** The same test found that after eight ignored fields which do not fit their types, a wrapped value is saved, since the trials run out. That has no marked test.
+**Open.** The same test found that after eight ignored fields which do not fit their types, a wrapped value is saved, since the trials run out. That has no marked test. A trial that fails for another reason still counts as harmless.

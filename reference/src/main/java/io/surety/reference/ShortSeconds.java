@@ -155,12 +155,10 @@ public final class ShortSeconds {
                 .count();
         double ofFleet = share(present, lost(asked, habits));
         if (!thin && !keepsRhythm(asked, habits)) {
-            long proven = Math.max(
-                    0,
-                    owing.stream()
-                                    .filter(habit -> habit.isProven() && habit.longest <= 3 * habit.shortest)
-                                    .count()
-                            - mostOfOneHome(owing));
+            List<Habit> sure = owing.stream()
+                    .filter(habit -> habit.isProven() && habit.longest <= 3 * habit.shortest)
+                    .toList();
+            long proven = sure.size() - mostOfOneHome(sure);
             double share = share(reported, proven) * ofFleet;
             long steadyHomes = owing.stream()
                     .filter(habit -> habit.isProven() && !habit.skips())

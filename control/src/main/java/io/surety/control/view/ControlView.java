@@ -401,11 +401,16 @@ public final class ControlView implements FeedDirectory, Joining.Control {
                 return;
             }
             state = state.apply(update);
-            decisionsRead.follow(state.marks().keySet());
+            decisionsRead.follow(state.marks().keySet(), isRemoving());
             links.rpc().askLast(state.attendance().cold());
             tree.publish(state);
             changed();
         }
+    }
+
+    private boolean isRemoving() {
+        Order order = standingOrder();
+        return order != null && !map().removed().containsAll(order.nodes());
     }
 
     private boolean hasSeenMoreThan(ClusterMap newer) {

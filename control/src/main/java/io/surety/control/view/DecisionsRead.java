@@ -22,10 +22,16 @@ public final class DecisionsRead {
         beforeRemoval = Map.copyOf(throughByFamily);
     }
 
-    /** Takes the feed families of each new state. */
-    void follow(Set<String> families) {
+    /**
+     * Takes the feed families of each new state.
+     *
+     * @param removing whether a removal is still to be made. Its controller first commits what the last one had begun.
+     */
+    void follow(Set<String> families, boolean removing) {
         throughByFamily.keySet().retainAll(families);
-        beforeRemoval = null;
+        if (!removing) {
+            beforeRemoval = null;
+        }
     }
 
     boolean anyLostAt(Resumption resumption) {

@@ -48,7 +48,7 @@ public final class Debts {
     private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
     private final Loss loss;
     private boolean firm;
-    private int proven;
+    private final Long2IntOpenHashMap provenByHome = new Long2IntOpenHashMap();
     private final LongSet steadyHomes = new LongOpenHashSet();
 
     /** The rhythms are as of some earlier slide. */
@@ -145,7 +145,8 @@ public final class Debts {
                 owing.cardinality(),
                 owingByHome.values().intStream().max().orElse(0),
                 firm,
-                proven,
+                provenByHome.values().intStream().sum(),
+                provenByHome.values().intStream().max().orElse(0),
                 steadyHomes.size(),
                 loss);
     }
@@ -178,7 +179,9 @@ public final class Debts {
             owing.set(gap.id);
             owingByHome.addTo(gap.home, 1);
             firm |= !gap.rhythm.skips();
-            proven += gap.rhythm.isProven() && gap.rhythm.isTight() ? 1 : 0;
+            if (gap.rhythm.isProven() && gap.rhythm.isTight()) {
+                provenByHome.addTo(gap.home, 1);
+            }
             if (gap.rhythm.isProven() && !gap.rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {
                 steadyHomes.add(gap.home);
             }

@@ -49,13 +49,21 @@ public record Roll(
      * @param mostOfOneHome the most that owe it and share their first column
      * @param firm whether some key owes it that never skips
      * @param proven those that owe it whose rhythms are tight, and cannot be luck
-     * @param steadyHomes the homes of those of them that never skip, as far as that matters
+     * @param provenOfOneHome the most of those that share their first column
+     * @param steadyHomes the homes of the proven ones that never skip, as far as that matters
      */
     public record Keys(
-            long reported, long owing, long mostOfOneHome, boolean firm, long proven, long steadyHomes, Loss loss) {
+            long reported,
+            long owing,
+            long mostOfOneHome,
+            boolean firm,
+            long proven,
+            long provenOfOneHome,
+            long steadyHomes,
+            Loss loss) {
         /** Of a second that takes no more readings, and so is owed none. */
         public static Keys settled(long reported, Loss loss) {
-            return new Keys(reported, 0, 0, false, 0, 0, loss);
+            return new Keys(reported, 0, 0, false, 0, 0, 0, loss);
         }
 
         private Keys plus(Keys other) {
@@ -65,6 +73,7 @@ public record Roll(
                     Math.max(mostOfOneHome, other.mostOfOneHome),
                     firm || other.firm,
                     proven + other.proven,
+                    Math.max(provenOfOneHome, other.provenOfOneHome),
                     steadyHomes + other.steadyHomes,
                     loss.plus(other.loss));
         }
@@ -112,6 +121,7 @@ public record Roll(
                 .putVarint(keys.mostOfOneHome)
                 .putBoolean(keys.firm)
                 .putVarint(keys.proven)
+                .putVarint(keys.provenOfOneHome)
                 .putVarint(keys.steadyHomes);
         keys.loss.write(out);
         before.write(out.putVarint(readings));
@@ -127,6 +137,7 @@ public record Roll(
                         in.getVarint(),
                         in.getVarint(),
                         in.getBoolean(),
+                        in.getVarint(),
                         in.getVarint(),
                         in.getVarint(),
                         Loss.read(in)),

@@ -1,0 +1,13 @@
+# A node halted though no decision was lost
+
+**Found by** seed 163 of the simulation, at `b21e91e3`.
+
+**How it showed.** Of five control nodes, one was lost and two had hung disks, so a removal went ahead with no controller. One node then halted, saying that the control nodes had gone back. It had read results up to slide 59, and the removal had ended them at 54.
+
+**Cause.** Those five were the new controller's. A node notes what it has read when a removal is planned, for just this reason, but dropped the note at the next state. Here the new leader first committed a state that its predecessor had begun.
+
+**A wrong guess.** We first took 54 for a stale mark, and the seed for one that any change would make pass. It was the log's true end, and the seed failed again.
+
+**Fix.** The note lasts while the node holds an order that has yet to be carried out.
+
+**Tests.** The seed, and `DecisionsReadTest`.
