@@ -43,6 +43,13 @@ class QueryResultsTest {
             -7 / MAX(level)                                    | -3
             MOD(-7, MAX(level))                                | -1
             MAX(level) / 3.0                                   | 0.666667
+            MAX(level) / 3.                                    | 0.666667
+            MAX(level) / (-3.)                                 | -0.666667
+            -100. * COUNT(*) / 3                               | -33.333333
+            SUM(CASE WHEN level = 2. THEN 1. ELSE 0 END) / 4   | 0.250000
+            MAX(level) / (3 /* not 3. */)                      | 0
+            MAX(level) IN (2., 3)                              | true
+            PERCENTILE_DISC(1.) WITHIN GROUP (ORDER BY level)  | 2
             -0.000001 / MAX(level)                             | -0.000001
             9000000000000.00 / (MAX(level) * 1000000.0000)     | 4500000.000000
             CAST(-MAX(load) AS BIGINT)                         | -2

@@ -32,7 +32,10 @@ final class Literals {
         if (literal instanceof SqlNumericLiteral number) {
             BigDecimal value = number.getValueAs(BigDecimal.class);
             if (number.isExact()) {
-                return Terms.exact(value, Math.max(0, value.scale()));
+                Literal exact = Terms.exact(value, Math.max(0, value.scale()));
+                return number instanceof TrailingPoints.WholeDecimal
+                        ? new Literal(exact.number(), null, Terms.decimal(0))
+                        : exact;
             }
             return Literal.of(Double.doubleToLongBits(value.doubleValue() + 0.0), ColumnType.DOUBLE);
         }

@@ -178,7 +178,7 @@ final class ValidatedSql {
         if (statements.size() != 1 || !statements.get(0).isA(SqlKind.QUERY)) {
             throw new Refusal(statements.getLast(), "a task is one SELECT query");
         }
-        return statements.get(0);
+        return Objects.requireNonNull(statements.get(0).accept(new TrailingPoints(sql, PARSER)));
     }
 
     private static String firstLine(Throwable error) {
