@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -101,6 +102,12 @@ final class FleetTrace {
             backlog.add(new Row(back + thirds / 3, 1 + thirds % 3, row.second, row.key, row.readings));
         }
         return this;
+    }
+
+    /** Moves a key to a home, and has it report in each of the seconds [from, to), and in no other. */
+    void makeSteady(int key, int home, int from, int to) {
+        homes[key] = home;
+        Arrays.setAll(live[key], second -> second >= from && second < to ? 1 : 0);
     }
 
     int backlogReadings() {

@@ -17,6 +17,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Made-up fleets of every kind, on one partition and on three. */
@@ -86,6 +87,17 @@ class HoldRuleTest {
         assertThat(play(new FleetTrace(Kind.MINUTE, 3, 450, 1).withOutage(1, 250, 370, Order.OLDEST_FIRST))
                         .lostReadings)
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aNewHomeThatStopsTooDoesNotHideSixOldOnes(int newKeys) {
+        FleetTrace trace = new FleetTrace(Kind.ON_CHANGE, 200, 170, 1);
+        for (int key = 0; key < 6 + newKeys; key++) {
+            trace.makeSteady(key, Math.min(key, 6), key < 6 ? 0 : 138, 150);
+        }
+        FleetRun run = play(trace);
+        assertThat(run.stream.closedEverywhere() - run.firstSlide).isEqualTo(149);
     }
 
     @Test
