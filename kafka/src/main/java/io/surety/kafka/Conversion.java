@@ -10,13 +10,15 @@ import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Holds what a converter and transforms made of a record against the record's own bytes. */
 final class Conversion {
+    private static final int MAX_NAMED = 4;
+
     private Conversion() {}
 
     /** The record's readings, or null for a tombstone. Throws if its own bytes show that some were lost or changed. */
@@ -114,12 +116,13 @@ final class Conversion {
         }
         Origins origins = new Origins(own, result, stages);
         for (Column column : columns) {
-            Predicate<OwnJson.Value> origin = origins.of(column.name());
-            for (OwnJson.Value misfit : misfits) {
-                if (origin.test(misfit)
-                        && wouldHarm(misfit, column, stream)
-                        && !trial.leaves(own, misfit, other -> origins.hasSame(column.name(), other))) {
-                    throw misread(misfit);
+            List<OwnJson.Value> suspects = misfits.stream()
+                    .filter(origins.of(column.name()))
+                    .filter(misfit -> wouldHarm(misfit, column, stream))
+                    .toList();
+            for (List<OwnJson.Value> group : Trial.groupsOf(suspects)) {
+                if (!trial.leaves(own, group, column.name(), origins)) {
+                    throw misread(group, "");
                 }
             }
         }
@@ -127,17 +130,25 @@ final class Conversion {
                 .map(Column::name)
                 .filter(column -> !origins.untracedIn(column).isEmpty())
                 .toList();
-        for (OwnJson.Value misfit : misfits) {
-            // Nothing tells whether a float's last digits matter once a transform has worked on it.
-            if (misfit.rounding() == null && trial.moves(own, misfit, computed, origins)) {
-                throw misread(misfit);
+        // Nothing tells whether a float's last digits matter once a transform has worked on it.
+        List<OwnJson.Value> cast =
+                misfits.stream().filter(misfit -> misfit.rounding() == null).toList();
+        for (List<OwnJson.Value> group : Trial.groupsOf(cast)) {
+            switch (trial.effectOf(own, group, computed, origins)) {
+                case HARMLESS -> {}
+                case MOVES_A_COLUMN -> throw misread(group, "");
+                case UNKNOWN -> throw misread(group, ". A column may depend on that, and " + Rerun.FAILURE);
             }
         }
     }
 
-    private static SuretyException misread(OwnJson.Value misfit) {
-        return refusal("the converter reads %.60s in the field %.60s as %s: use ByteArrayConverter, or a type that fits"
-                .formatted(misfit.sent(), misfit.place().field(), misfit.made()));
+    private static SuretyException misread(List<OwnJson.Value> group, String remark) {
+        String named = group.stream()
+                .limit(MAX_NAMED)
+                .map(misfit -> "%.60s in the field %.60s as %s"
+                        .formatted(misfit.sent(), misfit.place().field(), misfit.made()))
+                .collect(Collectors.joining(", ", "", group.size() > MAX_NAMED ? ", and so on" : ""));
+        return refusal("the converter reads " + named + remark + ": use ByteArrayConverter, or a type that fits");
     }
 
     /** The loss of digits that the column would drop does no harm. */

@@ -26,6 +26,7 @@ final class Defaults {
     /** What the transforms make of it if its schema has none. */
     private @Nullable OwnJson withoutDefaults;
 
+    private final Undefaulted undefaulted = new Undefaulted();
     private final Set<String> inDoubt = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     Defaults(SinkRecord record, Stages stages) {
@@ -57,7 +58,7 @@ final class Defaults {
     /** For a field whose value equals its default. */
     boolean wasSent(JsonPointer field, boolean optional) {
         byte[] bytes = Originals.valueOf(record);
-        if (bytes == null || (stages.keepNulls() && !(stages.foreign() && optional))) {
+        if (bytes == null || (stages.keepNulls() && !(stages.foreign() && optional && rerun.isPossible()))) {
             return true;
         }
         if (!parsed) {
@@ -67,18 +68,30 @@ final class Defaults {
             lacksNothing = own != null && own.hasSchema() && !own.needsDefault();
             if (stages.keepNulls() && !lacksNothing) {
                 // Another maker's transform may ignore the setting.
-                withoutDefaults = new Trial(record, rerun).resultOf(bytes, Undefaulted::of);
+                withoutDefaults = new Trial(record, rerun).resultOf(bytes, undefaulted::of);
             }
         }
         if (stages.keepNulls()) {
-            return withoutDefaults == null
-                    || !withoutDefaults.payload().at(field).isNull();
+            JsonNode again = withoutDefaults == null
+                    ? MissingNode.getInstance()
+                    : withoutDefaults.payload().at(field);
+            return noted(
+                    field,
+                    again,
+                    lacksNothing
+                            || OwnJson.isPresent(again)
+                            || (again.isMissingNode()
+                                    && undefaulted.showsSent(field.last().getMatchingProperty())));
         }
         JsonNode there = own == null || stages.mayHaveMoved(field)
                 ? MissingNode.getInstance()
                 : own.payload().at(field);
         // Binary data shows nothing, but it has no null where its schema allows none.
-        boolean sent = lacksNothing || OwnJson.isPresent(there) || (own == null && !optional);
+        return noted(field, there, lacksNothing || OwnJson.isPresent(there) || (own == null && !optional));
+    }
+
+    /** @param there what the record shows of the field */
+    private boolean noted(JsonPointer field, JsonNode there, boolean sent) {
         if (!sent) {
             unsent = field;
             if (there.isMissingNode()) {
@@ -97,6 +110,10 @@ final class Defaults {
 
     /** To follow a refusal's detail. Empty unless some value was taken for a null. */
     String remark() {
+        if (unsent != null && stages.keepNulls()) {
+            return "; a transform may have put a schema's default for a null at " + unsent
+                    + (withoutDefaults == null ? ", and " + Rerun.FAILURE + ": use a schema with no defaults" : "");
+        }
         return unsent == null
                 ? ""
                 : "; the record shows no value at " + unsent + ", and a schema's default does not count. If the record"

@@ -3,7 +3,6 @@ package io.surety.kafka;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +40,10 @@ final class Originals {
                 .orElse(null);
     }
 
-    /** Null if they are not to be had. */
-    static @Nullable Headers headersOf(SinkRecord record) {
+    /** Null if it is not to be had. */
+    static @Nullable ConsumerRecord<?, ?> of(SinkRecord record) {
         return ACCESS.get(record.getClass())
-                .map(access -> originalOf(record, access).headers())
+                .map(access -> originalOf(record, access))
                 .orElse(null);
     }
 

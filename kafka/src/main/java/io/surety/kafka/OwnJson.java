@@ -3,7 +3,9 @@ package io.surety.kafka;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -134,19 +136,25 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
         return leaves().stream().map(Leaf::toValue).toList();
     }
 
-    /** Its bytes, with another value wherever a field of that name has this one. */
-    byte[] replacing(Value old, Object other) {
-        return EXACT.writeValueAsBytes(replaced("", whole.deepCopy(), old, EXACT.valueToTree(other)));
+    /** Its bytes, with each other value wherever a field of that name has the old one. */
+    byte[] replacing(Map<Value, Object> others) {
+        Map<Named, JsonNode> byName = new HashMap<>();
+        others.forEach((old, other) -> byName.put(new Named(old.place.field, old.sent), EXACT.valueToTree(other)));
+        return EXACT.writeValueAsBytes(replaced("", whole.deepCopy(), byName));
     }
 
-    private static JsonNode replaced(String field, JsonNode node, Value old, JsonNode other) {
-        if (node instanceof ObjectNode object) {
-            object.properties()
-                    .forEach(entry -> entry.setValue(replaced(entry.getKey(), entry.getValue(), old, other)));
+    private record Named(String field, JsonNode value) {}
+
+    private static JsonNode replaced(String field, JsonNode node, Map<Named, JsonNode> others) {
+        JsonNode other = others.getOrDefault(new Named(field, node), others.get(new Named("", node)));
+        if (other != null) {
+            return other;
+        } else if (node instanceof ObjectNode object) {
+            object.properties().forEach(entry -> entry.setValue(replaced(entry.getKey(), entry.getValue(), others)));
         } else if (node instanceof ArrayNode array) {
-            IntStream.range(0, array.size()).forEach(at -> array.set(at, replaced(field, array.get(at), old, other)));
+            IntStream.range(0, array.size()).forEach(at -> array.set(at, replaced(field, array.get(at), others)));
         }
-        return node.equals(old.sent) && (old.place.field.isEmpty() || old.place.field.equals(field)) ? other : node;
+        return node;
     }
 
     static boolean isPresent(JsonNode value) {

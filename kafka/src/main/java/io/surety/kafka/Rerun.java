@@ -5,17 +5,20 @@ import static io.surety.kafka.Internals.fieldOf;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.storage.HeaderConverter;
 import org.jspecify.annotations.Nullable;
 
 /** A connector's converters and transforms, to learn what they would make of a record with another value. */
 interface Rerun {
     Rerun NONE = (_, _, _) -> null;
+    String FAILURE = "the converter or a transform failed, or dropped the record, when it was run again to check";
 
     /**
      * Null if they drop it.
@@ -26,37 +29,48 @@ interface Rerun {
     SinkRecord with(SinkRecord record, byte[] value, Function<SchemaAndValue, @Nullable SchemaAndValue> edit)
             throws ReflectiveOperationException;
 
+    /** If not, the sink has no need of it, or has warned that it does without. */
+    default boolean isPossible() {
+        return !equals(NONE);
+    }
+
     static Rerun of(SinkTaskContext context) {
         Rerun rerun = Internals.orWarn("the sink cannot check another maker's transform", () -> {
             Converter keys = (Converter) fieldOf(context.errantRecordReporter(), "keyConverter");
             Converter values = (Converter) fieldOf(context.errantRecordReporter(), "valueConverter");
+            HeaderConverter headers = (HeaderConverter) fieldOf(context.errantRecordReporter(), "headerConverter");
             Object chain = fieldOf(fieldOf(context, "sinkTask"), "transformationChain");
             List<?> stages = (List<?>) fieldOf(chain, "transformationStages");
-            return of(keys, values, stages);
+            return of(keys, values, headers, stages);
         });
         return Objects.requireNonNullElse(rerun, NONE);
     }
 
-    static Rerun of(Converter keys, Converter values, List<?> stages) {
+    /** It starts from the record as Kafka has it, since the transforms may have changed any part. */
+    static Rerun of(Converter keys, Converter values, HeaderConverter headers, List<?> stages) {
         return (record, bytes, edit) -> {
-            String topic = record.originalTopic();
-            // They may hold the schemas' ids.
-            Headers headers = Originals.headersOf(record);
-            SchemaAndValue key = keys.toConnectData(topic, headers, Originals.keyOf(record));
-            SchemaAndValue value = edit.apply(values.toConnectData(topic, headers, bytes));
+            ConsumerRecord<?, ?> original = Objects.requireNonNull(Originals.of(record));
+            String topic = original.topic();
+            // The headers may hold the schemas' ids.
+            SchemaAndValue key = keys.toConnectData(topic, original.headers(), (byte[]) original.key());
+            SchemaAndValue value = edit.apply(values.toConnectData(topic, original.headers(), bytes));
             if (value == null) {
                 return null;
             }
-            return through(
-                    stages,
-                    record.newRecord(
-                            topic,
-                            record.originalKafkaPartition(),
-                            key.schema(),
-                            key.value(),
-                            value.schema(),
-                            value.value(),
-                            record.timestamp()));
+            SinkRecord given = new SinkRecord(
+                    topic,
+                    original.partition(),
+                    key.schema(),
+                    key.value(),
+                    value.schema(),
+                    value.value(),
+                    original.offset(),
+                    original.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : original.timestamp(),
+                    original.timestampType());
+            for (Header header : original.headers()) {
+                given.headers().add(header.key(), headers.toConnectHeader(topic, header.key(), header.value()));
+            }
+            return through(stages, given);
         };
     }
 

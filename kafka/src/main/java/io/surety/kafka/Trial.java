@@ -1,15 +1,18 @@
 package io.surety.kafka;
 
 import io.surety.server.text.TextReader;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Puts other values in place of one of a record's, to see whether a column depends on it. */
+/** Puts other values in place of some of a record's, to see whether a column depends on them. */
 final class Trial {
     /** Large at every width that it may be cast to, so that no scaling hides it. */
     private static final long LARGE = 0x7171_7171_7171_7171L;
@@ -17,46 +20,92 @@ final class Trial {
     /** For a transform that fails on a large one. */
     private static final long MODEST = 0x71_7171;
 
+    /** The bits that a number stays large without. */
+    private static final long LESSER_BITS = 0x3F3F_3F3F_3F3F_3F3FL;
+
+    /** Each run takes as long as the whole record. */
+    private static final int MAX_PARTS = 8;
+
+    enum Finding {
+        HARMLESS,
+        MOVES_A_COLUMN,
+        /** The converter or a transform failed, or dropped the record. */
+        UNKNOWN
+    }
+
     private final SinkRecord record;
     private final Rerun rerun;
-
-    /** Each takes as long as the whole record. */
-    private int trialsLeft = 8;
 
     Trial(SinkRecord record, Rerun rerun) {
         this.record = record;
         this.rerun = rerun;
     }
 
-    /** Whether all that the transforms then make passes the check. */
-    boolean leaves(OwnJson own, OwnJson.Value suspect, Predicate<OwnJson> unchanged) {
-        return trialsLeft-- > 0
-                && othersFor(suspect, LARGE, -LARGE)
-                        .map(other -> resultOf(own.replacing(suspect, other), value -> value))
-                        .allMatch(result -> result != null && unchanged.test(result));
-    }
-
-    /** Whether one of the columns is shown to follow the suspect. One that differs at each run, as a time may, is not. */
-    boolean moves(OwnJson own, OwnJson.Value suspect, List<String> columns, Origins origins) {
-        byte[] bytes = Originals.valueOf(record);
-        if (bytes == null || columns.isEmpty() || trialsLeft-- <= 0) {
-            return false;
+    /** Each alone, or in a few parts if they are many. Then all at once, since a product of two zeros follows neither. */
+    static List<List<OwnJson.Value>> groupsOf(List<OwnJson.Value> suspects) {
+        List<List<OwnJson.Value>> groups = new ArrayList<>();
+        suspects.stream()
+                .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(suspects.size(), MAX_PARTS))))
+                .forEach(groups::add);
+        if (groups.size() > 1) {
+            groups.add(suspects);
         }
-        List<String> changed = othersFor(suspect, LARGE, -LARGE, MODEST)
-                .flatMap(other -> Stream.ofNullable(resultOf(own.replacing(suspect, other), value -> value)))
-                .flatMap(result -> columns.stream().filter(column -> !origins.hasSame(column, result)))
-                .toList();
-        // Last, so that a clock which ticked during the trials shows here too.
-        OwnJson control = changed.isEmpty() ? null : resultOf(bytes, value -> value);
-        return control != null && changed.stream().anyMatch(column -> origins.hasSame(column, control));
+        return groups;
     }
 
-    private static Stream<Object> othersFor(OwnJson.Value suspect, Object... numbers) {
-        return switch (suspect.made()) {
-            case null -> Stream.of("1");
-            case Number _ -> Stream.of(numbers);
-            default -> Stream.of(true);
-        };
+    /** Whether every run shows that the column stays as it is. */
+    boolean leaves(OwnJson own, List<OwnJson.Value> group, String column, Origins origins) {
+        return variants(own, group, LARGE, -LARGE)
+                .map(variant -> resultOf(variant, value -> value))
+                .allMatch(result -> result != null && origins.hasSame(column, result));
+    }
+
+    /** A column that differs at each run, as a time may, does not count as moved. */
+    Finding effectOf(OwnJson own, List<OwnJson.Value> group, List<String> columns, Origins origins) {
+        byte[] bytes = Originals.valueOf(record);
+        if (bytes == null || columns.isEmpty() || !rerun.isPossible()) {
+            return Finding.HARMLESS;
+        }
+        List<OwnJson> results = variants(own, group, LARGE, -LARGE, MODEST)
+                .flatMap(variant -> Stream.ofNullable(resultOf(variant, value -> value)))
+                .toList();
+        List<String> changed = columns.stream()
+                .filter(column -> results.stream().anyMatch(result -> !origins.hasSame(column, result)))
+                .toList();
+        if (changed.isEmpty()) {
+            return results.isEmpty() ? Finding.UNKNOWN : Finding.HARMLESS;
+        }
+        // Last, so that a clock which ticked during the trials shows here too.
+        OwnJson control = resultOf(bytes, value -> value);
+        if (control == null) {
+            return Finding.UNKNOWN;
+        }
+        return changed.stream().anyMatch(column -> origins.hasSame(column, control))
+                ? Finding.MOVES_A_COLUMN
+                : Finding.HARMLESS;
+    }
+
+    private static Stream<byte[]> variants(OwnJson own, List<OwnJson.Value> group, Long... numbers) {
+        return Stream.of(numbers)
+                .map(number -> othersFor(group, number))
+                .distinct()
+                .map(own::replacing);
+    }
+
+    /** The numbers are of one size but far apart, so that a difference of two moves too. */
+    private static Map<OwnJson.Value, Object> othersFor(List<OwnJson.Value> group, long number) {
+        long free = LESSER_BITS & (Long.highestOneBit(Math.abs(number)) - 1);
+        Map<OwnJson.Value, Object> others = new HashMap<>();
+        for (OwnJson.Value suspect : group) {
+            others.putIfAbsent(
+                    suspect,
+                    switch (suspect.made()) {
+                        case null -> "1";
+                        case Number _ -> number ^ ((others.size() * 0x9E37_79B9_7F4A_7C15L) & free);
+                        default -> true;
+                    });
+        }
+        return others;
     }
 
     /** Null if the transforms drop the record with that value, or fail on it. */

@@ -1,9 +1,11 @@
 package io.surety.kafka;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
@@ -13,22 +15,57 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a converted value with no default for anything optional, so that no transform can put one for a null. */
 final class Undefaulted {
+    private static final int MAX_DEPTH = 64;
+
+    private final Set<String> sentAsDefault = new HashSet<>();
+    private final Set<String> sentAsNull = new HashSet<>();
+    private boolean seen;
     private boolean anyNullHadDefault;
 
-    private Undefaulted() {}
-
     /** Null if it has no null that a default could fill. */
-    static @Nullable SchemaAndValue of(SchemaAndValue given) {
-        if (given.schema() == null) {
+    @Nullable
+    SchemaAndValue of(SchemaAndValue given) {
+        note(given.value(), given.schema());
+        seen = true;
+        if (!anyNullHadDefault) {
             return null;
         }
-        Undefaulted copier = new Undefaulted();
-        Schema schema = copyOf(given.schema());
-        Object value = copier.copyOf(given.value(), given.schema(), schema);
-        return copier.anyNullHadDefault ? new SchemaAndValue(schema, value) : null;
+        Schema schema = copyOf(given.schema(), 0);
+        return new SchemaAndValue(schema, copyOf(given.value(), given.schema(), schema));
     }
 
-    private static Schema copyOf(Schema old) {
+    /** Whether the value alone, if it was given one, shows that a field of this name was sent with its default. */
+    boolean showsSent(String field) {
+        return seen && (!anyNullHadDefault || (sentAsDefault.contains(field) && !sentAsNull.contains(field)));
+    }
+
+    private void note(@Nullable Object value, @Nullable Schema schema) {
+        if (schema == null) {
+            return;
+        }
+        switch (value) {
+            case null -> anyNullHadDefault |= schema.defaultValue() != null;
+            case Struct struct -> {
+                for (Field field : schema.fields()) {
+                    Object sent = struct.getWithoutDefault(field.name());
+                    if (sent == null) {
+                        sentAsNull.add(field.name());
+                    } else if (sent.equals(field.schema().defaultValue())) {
+                        sentAsDefault.add(field.name());
+                    }
+                    note(sent, field.schema());
+                }
+            }
+            case Map<?, ?> map -> map.values().forEach(each -> note(each, schema.valueSchema()));
+            case List<?> list -> list.forEach(each -> note(each, schema.valueSchema()));
+            default -> {}
+        }
+    }
+
+    private static Schema copyOf(Schema old, int depth) {
+        if (depth > MAX_DEPTH) {
+            throw new IllegalArgumentException("the schema may contain itself");
+        }
         Schema.Type type = old.type();
         return new ConnectSchema(
                 type,
@@ -38,19 +75,18 @@ final class Undefaulted {
                 old.version(),
                 old.doc(),
                 old.parameters(),
-                type == Schema.Type.STRUCT ? fieldsOf(old) : null,
+                type == Schema.Type.STRUCT ? fieldsOf(old, depth + 1) : null,
                 type == Schema.Type.MAP ? old.keySchema() : null,
-                type == Schema.Type.MAP || type == Schema.Type.ARRAY ? copyOf(old.valueSchema()) : null);
+                type == Schema.Type.MAP || type == Schema.Type.ARRAY ? copyOf(old.valueSchema(), depth + 1) : null);
     }
 
-    private static List<Field> fieldsOf(Schema old) {
+    private static List<Field> fieldsOf(Schema old, int depth) {
         return old.fields().stream()
-                .map(field -> new Field(field.name(), field.index(), copyOf(field.schema())))
+                .map(field -> new Field(field.name(), field.index(), copyOf(field.schema(), depth)))
                 .toList();
     }
 
-    private @Nullable Object copyOf(@Nullable Object value, Schema old, Schema schema) {
-        anyNullHadDefault |= value == null && old.defaultValue() != null;
+    private static @Nullable Object copyOf(@Nullable Object value, Schema old, Schema schema) {
         return switch (value) {
             case null -> schema.defaultValue();
             case Struct struct -> {

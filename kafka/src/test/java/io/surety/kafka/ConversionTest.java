@@ -12,10 +12,12 @@ import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -36,6 +38,8 @@ import org.apache.kafka.connect.transforms.ReplaceField;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.apache.kafka.connect.transforms.ValueToKey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records that have been through Connect's own JsonConverter and transforms. */
@@ -338,6 +342,85 @@ class ConversionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a column of the present time looks the same", withExceptions = AssertionError.class)
+    void soIsOneThatIsMixedWithWhatDiffersAtEachRun() {
+        AtomicLong runs = new AtomicLong();
+        String sent = "{'ts':1,'dev':'a','mw':18446744073709556616}";
+        assertThat(withLoadOf(sent, fields -> (Long) fields.get("mw") + runs.incrementAndGet()).saved)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8, 9, 1000})
+    void soIsOneBesideManyThatAreIgnored(int count) {
+        String sent = "{'ts':1,'dev':'a'," + ignored(count, "89490200001234567890") + ",'mw':18446744073709556616}";
+        Sink sink = withLoadOf(sent, fields -> (Long) fields.get("mw") / 1000);
+        assertThat(sink.saved).isEmpty();
+        assertThat(sink.letters).singleElement().asString().contains("the converter reads");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"89490200001234567890", "18446744073709551623"})
+    void anyNumberOfIgnoredFieldsIsClearedInFewRuns(String value) {
+        AtomicLong runs = new AtomicLong();
+        Sink sink = withLoadOf("{'ts':1,'dev':'a'," + ignored(1000, value) + ",'mw':7000}", fields -> {
+            runs.incrementAndGet();
+            return (Long) fields.get("mw") / 1000;
+        });
+        assertThat(sink.saved).containsExactly("a@1000=7");
+        assertThat(runs).hasValueLessThan(50);
+    }
+
+    private static String ignored(int count, String value) {
+        return IntStream.range(0, count)
+                .mapToObj(at -> "'n" + at + "':" + value)
+                .collect(Collectors.joining(","));
+    }
+
+    @Test
+    void twoWrappedNumbersDoNotHideEachOther() {
+        String sent = "{'ts':1,'dev':'a'," + ignored(20, "18446744073709551616") + "}";
+        for (int other = 1; other < 20; other++) {
+            String name = "n" + other;
+            assertThat(withLoadOf(sent, fields -> 1 + (Long) fields.get("n0") - (Long) fields.get(name)).saved)
+                    .isEmpty();
+            assertThat(withLoadOf(sent, fields -> 1 + (Long) fields.get("n0") * (Long) fields.get(name)).saved)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aTransformThatTakesNoOtherValueClearsNoWrappedNumber() {
+        Function<Map<?, ?>, Object> checked = fields -> Objects.checkIndex((Long) fields.get("mw") / 1000, 4000);
+        Sink sink = withLoadOf("{'ts':1,'dev':'a','mw':18446744073709556616}", checked);
+        assertThat(sink.saved).isEmpty();
+        assertThat(sink.letters).singleElement().asString().contains("mw as 5000", "run again");
+        assertThat(withLoadOf("{'ts':1,'dev':'a','mw':7000,'sim':18446744073709556616}", checked).saved)
+                .containsExactly("a@1000=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void norDoesOneThatStopsWorking(int goodRuns) {
+        AtomicLong runs = new AtomicLong();
+        Sink sink = withLoadOf("{'ts':1,'dev':'a','mw':18446744073709556616}", fields -> {
+            Objects.checkIndex(runs.getAndIncrement(), goodRuns);
+            return (Long) fields.get("mw") / 1000;
+        });
+        assertThat(sink.saved).isEmpty();
+        assertThat(sink.letters).singleElement().asString().contains("run again");
+    }
+
+    @Test
+    void anIgnoredFieldNeedNotTakeLargeNumbers() {
+        Sink sink = withLoadOf("{'ts':1,'dev':'a','w':7,'seen':18446744073709556616}", fields -> {
+            var _ = Math.toIntExact((Long) fields.get("seen"));
+            return fields.get("w");
+        });
+        assertThat(sink.saved).containsExactly("a@1000=7");
+    }
+
+    @Test
     void aColumnThatIsComputedFromOtherThingsRefusesNothing() {
         String sent = "{'ts':1,'dev':'a','mw':7000,'sim':89490200001234567890}";
         assertThat(withLoadOf(sent, fields -> (Long) fields.get("mw") / 1000).saved)
@@ -380,7 +463,8 @@ class ConversionTest {
 
     @Test
     void aTransformThatIgnoresTheSettingForNullsFillsNoneIn() {
-        assertThat(behindAFillingTransform(toldToKeepNulls(), UTF_8)).containsExactly("a@1000=deleted", "a@1000=7");
+        assertThat(behindAFillingTransform(toldToKeepNulls(), UTF_8, rerun -> rerun).saved)
+                .containsExactly("a@1000=deleted", "a@1000=7");
     }
 
     @Test
@@ -388,11 +472,35 @@ class ConversionTest {
         Map<String, String> said = toldToKeepNulls();
         said.put("value.converter", "com.example.Avro");
         // It begins with a zero, as what a schema registry frames does, so only its converter reads it.
-        assertThat(behindAFillingTransform(said, UTF_16BE)).containsExactly("a@1000=deleted", "a@1000=7");
+        assertThat(behindAFillingTransform(said, UTF_16BE, rerun -> rerun).saved)
+                .containsExactly("a@1000=deleted", "a@1000=7");
     }
 
-    /** What is saved of a null, and of a value that equals the default. */
-    private static List<String> behindAFillingTransform(Map<String, String> settings, Charset encoding) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfItDropsOrFailsOnTheRecordWhenRunAgain(boolean fails) {
+        Sink sink = behindAFillingTransform(toldToKeepNulls(), UTF_8, rerun -> (record, bytes, edit) -> {
+            if (rerun.with(record, bytes, edit) != null && fails) {
+                throw new IllegalStateException();
+            }
+            return null;
+        });
+        assertThat(sink.saved).containsExactly("a@1000=7");
+        assertThat(sink.letters).singleElement().asString().contains("/load", "run again");
+    }
+
+    @Test
+    void norIfTheConverterFailsWhenRunAgain() {
+        Sink sink = behindAFillingTransform(toldToKeepNulls(), UTF_8, _ -> (_, _, _) -> {
+            throw new IllegalStateException();
+        });
+        assertThat(sink.saved).isEmpty();
+        assertThat(sink.letters).hasSize(2).allMatch(why -> why.contains("run again"));
+    }
+
+    /** After a null, and a value that equals the default. */
+    private static Sink behindAFillingTransform(
+            Map<String, String> settings, Charset encoding, UnaryOperator<Rerun> fault) {
         Function<byte[], SchemaAndValue> converter =
                 bytes -> convert(settings, "value", new String(bytes, encoding).replace('"', '\''));
         try (ReplaceField<SinkRecord> filling = new ReplaceField.Value<>()) {
@@ -401,15 +509,15 @@ class ConversionTest {
                 Converted whole = (Converted) Sink.record(null, bytes, SchemaAndValue.NULL, value, 0);
                 return new Converted(whole.context(), filling.apply(whole));
             };
-            Sink sink = new Sink(TABLE, settings, (_, bytes, edit) -> {
+            Sink sink = new Sink(TABLE, settings, fault.apply((_, bytes, edit) -> {
                 SchemaAndValue value = edit.apply(converter.apply(bytes));
                 return value == null ? null : transform.apply(bytes, value);
-            });
+            }));
             for (String value : List.of(withDefaults("null", "7"), withDefaults("7", "null"))) {
                 byte[] bytes = value.replace('\'', '"').getBytes(encoding);
                 sink.put(transform.apply(bytes, converter.apply(bytes)));
             }
-            return sink.saved;
+            return sink;
         }
     }
 
@@ -423,12 +531,32 @@ class ConversionTest {
                 .build();
         Struct item = new Struct(inner);
         SchemaAndValue given = new SchemaAndValue(outer, Map.of("k", List.of(item)));
-        SchemaAndValue copy = Undefaulted.of(given);
+        SchemaAndValue copy = new Undefaulted().of(given);
         ConnectSchema.validateValue(copy.schema(), copy.value());
         assertThat(copy.schema().valueSchema().valueSchema().field("n").schema().defaultValue())
                 .isNull();
         item.put("n", 7L);
-        assertThat(Undefaulted.of(given)).isNull();
+        assertThat(new Undefaulted().of(given)).isNull();
+    }
+
+    /** As Avro's converter makes of a record that can hold another of its kind. */
+    @Test
+    void aSchemaThatContainsItselfStopsNothing() {
+        SchemaBuilder schema = SchemaBuilder.struct()
+                .optional()
+                .field("ts", Schema.INT64_SCHEMA)
+                .field("dev", Schema.STRING_SCHEMA);
+        List.of("load", "note")
+                .forEach(name -> schema.field(
+                        name, SchemaBuilder.int64().optional().defaultValue(7L).build()));
+        schema.field("parent", schema);
+        Struct row = new Struct(schema).put("ts", 1L).put("dev", "a").put("load", 7L);
+        SchemaAndValue value = new SchemaAndValue(schema, row);
+        Map<String, String> settings = toldToKeepNulls();
+        settings.put("value.converter", "com.example.Avro");
+        Sink sink = new Sink(STREAM, settings, (record, _, edit) -> edit.apply(value) == null ? null : record);
+        assertThat(sink.put(Sink.record(null, new byte[1], SchemaAndValue.NULL, value, 0)).saved)
+                .containsExactly("a@1000=7");
     }
 
     private static Map<String, String> toldToKeepNulls() {

@@ -3,8 +3,11 @@ package io.surety.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -19,10 +22,39 @@ class RerunTest {
         original.headers().add("key.id", new byte[] {1}).add("value.id", new byte[] {2});
         SinkRecord record =
                 new Converted(new Converted.Context(original), new SinkRecord("in", 0, null, null, null, null, 0));
-        Rerun rerun = Rerun.of(readingHeader("key.id"), readingHeader("value.id"), List.of());
+        Rerun rerun = Rerun.of(readingHeader("key.id"), readingHeader("value.id"), new StringConverter(), List.of());
         assertThat(rerun.with(record, original.value(), value -> value))
                 .extracting(SinkRecord::key, SinkRecord::value)
                 .containsExactly((byte) 1, (byte) 2);
+    }
+
+    @Test
+    void theTransformsGetTheHeadersAndTimeThatTheyHadAtFirst() throws ReflectiveOperationException {
+        ConsumerRecord<byte[], byte[]> original = new ConsumerRecord<>(
+                "in",
+                3,
+                9,
+                2000,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                null,
+                new byte[0],
+                new RecordHeaders(),
+                Optional.empty());
+        original.headers().add("unit", Sink.bytes("mW"));
+        SinkRecord transformed = new Converted(
+                new Converted.Context(original),
+                new SinkRecord("out", 0, null, null, null, null, 9, 5L, TimestampType.CREATE_TIME));
+        StringConverter text = new StringConverter();
+        SinkRecord given = Rerun.of(text, text, text, List.of()).with(transformed, original.value(), value -> value);
+        assertThat(given.headers())
+                .extracting(header -> header.key() + "=" + header.value())
+                .containsExactly("unit=mW");
+        assertThat(given)
+                .extracting(
+                        SinkRecord::topic, SinkRecord::kafkaPartition, SinkRecord::kafkaOffset, SinkRecord::timestamp)
+                .containsExactly("in", 3, 9L, 2000L);
     }
 
     private static Converter readingHeader(String name) {
