@@ -10,4 +10,4 @@
 
 **Tests.** `RerunTest`. Both of the finder's scripts failed before, and pass now.
 
-**Open.** The same test found that after eight ignored fields which do not fit their types, a wrapped value is saved, since the trials run out. That has no marked test. A trial that fails for another reason still counts as harmless.
+`RerunTest` was later seen to fail with the headers taken out. The same independent test found that the trials could run out, and that a failed one counted as harmless. [Both have their own page](sink-trials-ran-out.md).

@@ -5,9 +5,6 @@ import static io.surety.kafka.Internals.fieldOf;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.connect.connector.ConnectRecord;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -41,46 +38,8 @@ interface Rerun {
             HeaderConverter headers = (HeaderConverter) fieldOf(context.errantRecordReporter(), "headerConverter");
             Object chain = fieldOf(fieldOf(context, "sinkTask"), "transformationChain");
             List<?> stages = (List<?>) fieldOf(chain, "transformationStages");
-            return of(keys, values, headers, stages);
+            return new Chain(keys, values, headers, stages);
         });
         return Objects.requireNonNullElse(rerun, NONE);
-    }
-
-    /** It starts from the record as Kafka has it, since the transforms may have changed any part. */
-    static Rerun of(Converter keys, Converter values, HeaderConverter headers, List<?> stages) {
-        return (record, bytes, edit) -> {
-            ConsumerRecord<?, ?> original = Objects.requireNonNull(Originals.of(record));
-            String topic = original.topic();
-            // The headers may hold the schemas' ids.
-            SchemaAndValue key = keys.toConnectData(topic, original.headers(), (byte[]) original.key());
-            SchemaAndValue value = edit.apply(values.toConnectData(topic, original.headers(), bytes));
-            if (value == null) {
-                return null;
-            }
-            SinkRecord given = new SinkRecord(
-                    topic,
-                    original.partition(),
-                    key.schema(),
-                    key.value(),
-                    value.schema(),
-                    value.value(),
-                    original.offset(),
-                    original.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : original.timestamp(),
-                    original.timestampType());
-            for (Header header : original.headers()) {
-                given.headers().add(header.key(), headers.toConnectHeader(topic, header.key(), header.value()));
-            }
-            return through(stages, given);
-        };
-    }
-
-    private static @Nullable SinkRecord through(List<?> stages, SinkRecord given) throws ReflectiveOperationException {
-        SinkRecord record = given;
-        for (int index = 0; record != null && index < stages.size(); index++) {
-            Object stage = stages.get(index);
-            record = (SinkRecord)
-                    stage.getClass().getMethod("apply", ConnectRecord.class).invoke(stage, record);
-        }
-        return record;
     }
 }

@@ -412,6 +412,17 @@ class ConversionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a column that is made of that field looks the same", withExceptions = AssertionError.class)
+    void anIgnoredFieldRefusesNothingThoughTheTransformCannotBeRunAgain() {
+        AtomicLong runs = new AtomicLong();
+        Sink sink = withLoadOf("{'ts':1,'dev':'a','mw':5000,'sim':18446744073709556616}", fields -> {
+            Objects.checkIndex(runs.getAndIncrement(), 1);
+            return (Long) fields.get("mw") / 1000;
+        });
+        assertThat(sink.saved).containsExactly("a@1000=5");
+    }
+
+    @Test
     void anIgnoredFieldNeedNotTakeLargeNumbers() {
         Sink sink = withLoadOf("{'ts':1,'dev':'a','w':7,'seen':18446744073709556616}", fields -> {
             var _ = Math.toIntExact((Long) fields.get("seen"));
