@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.FileSizes;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -124,7 +126,7 @@ class SessionGroupsTest {
         assertThat(isTakenForAResend(1, false)).isFalse();
         for (int node = 0; node < cluster.size(); node++) {
             cluster.machine(node).kill();
-            cluster.machine(node).disk().restore(cluster.machine(node).disk().copy());
+            moveToACopy(node);
             cluster.simulation().runFor(3_000);
             cluster.restart(node);
             cluster.awaitServing();
@@ -191,11 +193,26 @@ class SessionGroupsTest {
 
     @Test
     void soItDoesIfOnlyRemovedNodesKnewOfTheRelease() {
+        giveUpTwoReplicasAfter(() -> release(1, 33));
+
+        assertThat(isTakenForAResend(33, true)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the lost replicas may have released it", withExceptions = AssertionError.class)
+    void aResendIsKnownAfterMostReplicasAreGivenUp() {
+        giveUpTwoReplicasAfter(() -> {});
+
+        assertThat(isTakenForAResend(33, true)).isTrue();
+    }
+
+    /** The survivor has a message with the id 33, and misses the last step. */
+    private void giveUpTwoReplicasAfter(Runnable lastStep) {
         assertThat(isTakenForAResend(33, false)).isFalse();
         cluster.simulation().runFor(5_000);
         cluster.machine(0).kill();
         cluster.simulation().runFor(3_000);
-        release(1, 33);
+        lastStep.run();
         cluster.machine(1).kill();
         cluster.machine(2).kill();
         cluster.machine(1).disk().wipe();
@@ -204,35 +221,49 @@ class SessionGroupsTest {
         cluster.simulation().runFor(10_000);
         cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
         cluster.simulation().runFor(10_000);
-
-        assertThat(isTakenForAResend(33, true)).isFalse();
     }
 
     @Test
     @ExpectedToFail(value = "the originals may have run on, and released it", withExceptions = AssertionError.class)
     void aResendIsKnownAfterAllNodesMoveToCopiesAtOnce() {
         isTakenForAResend(1, false);
-        restartAll(node -> cluster.machine(node)
-                .disk()
-                .restore(cluster.machine(node).disk().copy()));
+        restartAll(this::moveToACopy);
 
         assertThat(isTakenForAResend(1, true)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "only the first controller's seal is asked", withExceptions = AssertionError.class)
-    void orOneAtEachStop() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aResendIsKnownIfOnlySomeMoveAtEachStop(int moved) {
         isTakenForAResend(1, false);
-        for (int moved = 0; moved < cluster.size(); moved++) {
-            SimulatedDisk disk = cluster.machine(moved).disk();
+        for (int stop = 0; stop < cluster.size(); stop++) {
+            int shift = stop;
             restartAll(node -> {
-                if (cluster.machine(node).disk().equals(disk)) {
-                    disk.restore(disk.copy());
+                if ((node + shift) % cluster.size() < moved) {
+                    moveToACopy(node);
                 }
             });
+            assertThat(isTakenForAResend(1, true)).isTrue();
         }
+    }
 
-        assertThat(isTakenForAResend(1, true)).isTrue();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anEmptyDirectoryDoesNotHideThatTheOthersWentBack(int emptied) {
+        forgetTheReleaseOf(1, (disk, copy) -> {
+            if (disk.equals(cluster.machine(emptied).disk())) {
+                disk.wipe();
+            } else {
+                disk.restore(copy);
+            }
+        });
+
+        assertThat(isTakenForAResend(1, true)).isFalse();
+    }
+
+    private void moveToACopy(int node) {
+        SimulatedDisk disk = cluster.machine(node).disk();
+        disk.restore(disk.copy());
     }
 
     @ParameterizedTest
@@ -262,13 +293,33 @@ class SessionGroupsTest {
         cluster.simulation().requireNoHalt();
     }
 
+    /** Each also ends the session that 0.3.0 named after its token, in another group. */
+    @Test
+    void itHoldsAsManyOfClientsWithTokens() {
+        defer(0, 0, 4096, client -> new Connection(client, 1, 0, ~client));
+
+        assertThatNoException().isThrownBy(() -> defer(1, 0, 4096, client -> new Connection(~client, 1, 0)));
+        assertThatThrownBy(() -> defer(0, 0, 1, client -> new Connection(client, 2, 0, 1)))
+                .hasMessageContaining("too many clean starts");
+    }
+
+    @Test
+    @ExpectedToFail(value = "every change of the map would carry them all", withExceptions = AssertionError.class)
+    void aLargerFleetStartsCleanWhileItsGroupIsDown() {
+        assertThatNoException().isThrownBy(() -> defer(0, 10_000));
+    }
+
     private void defer(long firstClient, long endClient) {
+        defer(0, firstClient, endClient, client -> new Connection(client, ++connections, 0));
+    }
+
+    private void defer(int group, long firstClient, long endClient, LongFunction<Connection> connectionOf) {
         long nowMs = cluster.simulation().nowMs();
         List<Open> starts = LongStream.range(firstClient, endClient)
-                .mapToObj(client -> new Open(new Connection(client, ++connections, 0), false, nowMs, nowMs))
+                .mapToObj(client -> new Open(connectionOf.apply(client), false, nowMs, nowMs))
                 .toList();
         cluster.simulation()
-                .await(cluster.gateway(cluster.size() - 1).sessions().defer(0, starts));
+                .await(cluster.gateway(cluster.size() - 1).sessions().defer(group, starts));
     }
 
     /** Takes every disk back to between a message's PUBREC and its PUBREL. */

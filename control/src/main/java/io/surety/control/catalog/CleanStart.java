@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * journal/sessions-that-did-not-end.md.
  */
 public record CleanStart(long client, long nonce, long token, long earliestMs, long latestMs) {
-    /** In all groups together, since every change of the map carries them to every node. */
-    private static final int MAX_HELD = 4096;
+    /** In all groups together, since every change of the map carries their starts to every node. Each has up to two. */
+    private static final int MAX_DEVICES = 4096;
 
     public record Batch(int group, List<CleanStart> starts) {}
 
@@ -28,6 +28,11 @@ public record CleanStart(long client, long nonce, long token, long earliestMs, l
         return new Open(new Connection(client, nonce, 0, token), false, earliestMs, latestMs);
     }
 
+    /** A client with a token also ends the session that 0.3.0 named after both, which is what {@code token} digests. */
+    private long device() {
+        return token == 0 ? client : token;
+    }
+
     /** A session's latest is enough. */
     public static void hold(Draft draft, Batch batch) {
         List<SideGroup> groups = draft.map().sessions();
@@ -38,8 +43,12 @@ public record CleanStart(long client, long nonce, long token, long earliestMs, l
                         List.of(start.client, start.token),
                         start,
                         (old, next) -> old.latestMs > next.latestMs ? old : next));
-        int held = groups.stream().mapToInt(each -> each.cleanStarts().size()).sum();
-        if (held - group.cleanStarts().size() + bySession.size() > MAX_HELD) {
+        long devices = Stream.concat(
+                        groups.stream().flatMap(each -> each.cleanStarts().stream()), batch.starts.stream())
+                .mapToLong(CleanStart::device)
+                .distinct()
+                .count();
+        if (devices > MAX_DEVICES) {
             throw SuretyException.unavailable("too many clean starts wait for " + group.title());
         }
         put(draft, group.holding(List.copyOf(bySession.values())));

@@ -131,6 +131,10 @@ public final class ControlReplica {
         return machine.state();
     }
 
+    boolean mayHaveGoneBackToCopies() {
+        return view.joining().mayHaveGoneBackToCopies();
+    }
+
     /** How long ago this node last became the controller. Cluster time may not have been known then. */
     public long ledForMs() {
         return links.platform().clock().monotonicMs() - ledSinceMs;

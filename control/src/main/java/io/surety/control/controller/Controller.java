@@ -285,7 +285,7 @@ public final class Controller {
         Draft draft = new Draft(replica.state(), nowMs);
         if (isResumptionDue()) {
             draft.resume(links.peers().generation().value(), false);
-            if (links.platform().disk().isCopy()) {
+            if (replica.mayHaveGoneBackToCopies()) {
                 SideGroup.noteSessionsWentBack(draft, _ -> true);
             }
         }

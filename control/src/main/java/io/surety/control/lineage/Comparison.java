@@ -34,8 +34,14 @@ final class Comparison {
      * @param askersToken what the answering node holds for the asking one, whether or not it takes that for a control node
      * @param knowsAsker false if its directory is from before the asking node was added
      * @param sawAskerLeave whether it has run since the asking node last took part, so that no other history can have begun
+     * @param onCopy whether its directory is a copy, on which it has yet to join
      */
-    record Word(@Nullable Lineage directory, Token askersToken, boolean knowsAsker, boolean sawAskerLeave) {}
+    record Word(
+            @Nullable Lineage directory,
+            Token askersToken,
+            boolean knowsAsker,
+            boolean sawAskerLeave,
+            boolean onCopy) {}
 
     private static final Method<String, Word> COMPARE =
             new Method<>("control.compare", Network.Lane.URGENT, Codec.STRING, Codec.json(Word.class));
@@ -45,6 +51,7 @@ final class Comparison {
     private final Formation formation;
     private final DataDirectory directory;
     private final Joining.Control control;
+    private final boolean startedOnCopy;
     private final Set<String> asking = new HashSet<>();
 
     /** This node's own too. */
@@ -52,6 +59,7 @@ final class Comparison {
 
     private Runnable onPassed = () -> {};
     private boolean passed;
+    private volatile boolean matchedAnOriginal;
 
     Comparison(Links links, Formation formation, DataDirectory directory, Joining.Control control) {
         this.links = links;
@@ -59,6 +67,7 @@ final class Comparison {
         this.formation = formation;
         this.directory = directory;
         this.control = control;
+        this.startedOnCopy = links.platform().disk().isCopy();
         links.rpc().serve(COMPARE, asker -> CompletableFuture.completedFuture(wordFor(asker)));
     }
 
@@ -70,6 +79,11 @@ final class Comparison {
     /** Whether this node may open its replica of the control group before it has joined. */
     boolean passed() {
         return passed;
+    }
+
+    /** Safe on any loop. */
+    boolean matchedAnOriginal() {
+        return matchedAnOriginal;
     }
 
     @Nullable
@@ -90,7 +104,8 @@ final class Comparison {
                 own != null && own.hasJoined() ? own : null,
                 control.joined() ? control.state().map().tokenOf(asker) : tokenIn(own, asker),
                 own == null || formation.identity().hasMember(asker),
-                links.consensus().sawLeave(Part.CONTROL, asker));
+                links.consensus().sawLeave(Part.CONTROL, asker),
+                startedOnCopy && !links.peers().generation().joined());
     }
 
     private void round() {
@@ -135,6 +150,7 @@ final class Comparison {
                 || links.peers().generation().joined()
                 || ((heardEnough || vouchedFor) && agreed)) {
             passed = true;
+            matchedAnOriginal = words.values().stream().anyMatch(word -> word.directory != null && !word.onCopy);
             onPassed.run();
         } else if (heardEnough && mayGiveWay(others.size() + 1)) {
             directory.setAside();

@@ -106,6 +106,14 @@ public final class Joining {
         return comparison.waitingFor();
     }
 
+    /**
+     * Whether this node is on a copy, and so is every control node that it was compared with and that has any data. One on
+     * its original would have seen the cluster run on. Safe on any loop.
+     */
+    public boolean mayHaveGoneBackToCopies() {
+        return links.platform().disk().isCopy() && !comparison.matchedAnOriginal();
+    }
+
     /** The control nodes that keep this one from voting, since their directories are from before it was added. */
     public List<String> unknownTo() {
         return control.joined() || comparison.passed() ? List.of() : comparison.unaware();
