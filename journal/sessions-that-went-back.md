@@ -53,7 +53,7 @@ In a new era the group forgets every message, whatever its id or flag. Otherwise
 An independent test of this fix found two faults. A return to the *original* directories, after a run on copies, is not seen either, so the manual now asks for the step every time. And that step was `mkdir -p DIR/seal/broken`: run as root, it kept every node from starting, since a user cannot move root's directory. It is now a plain file at the top.
 0.3.0 leaves that file in place, so after an undone upgrade it doubled messages at the next one. The manual now leaves the step out there.
 
-**Open.** Moving one stopped node's directory is enough to double messages, if that node becomes the first controller. The others' whole seals would show that nothing went back, but the controller decides before it has heard from them. Left to try: ask a majority's seals before the first commit.
+**Open at first.** Moving one stopped node's directory is enough to double messages, if that node becomes the first controller. The others' whole seals would show that nothing went back, but the controller decides before it has heard from them. It now [goes by their seals too](one-moved-directory.md).
 
 **Tests.** In `SessionGroupsTest`, the three marked cases now pass, as cases of `aResendIsKnownAfterAllRestart` and `aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten`. The test that demanded the flag after a restart went with its rule. `aResendIsKnownAfterAllNodesMoveToCopiesAtOnce` is marked, for the cost. `HostDiskTest` tries the seal with a real `cp -a`. The model fails with `AN_OLD_SESSION_IS_TRUSTED`.
 
