@@ -29,3 +29,17 @@
 **Tests.** `TableStampTest.aPipesRowsAreDatedWhenTheyComeAndThoseThatComeTogetherAlike`, `aPipeWithNoPauseHasOneTime` and `aPauseDoesNotTakeBackALead`.
 
 **Left.** A pipe that is never found empty keeps its time for half the lateness. It may be a file, which is promised one time, or a feed that outruns the load, and the bytes are the same. `aBusyPipesRowIsDatedAfterAnotherSendersEarlierChange` is expected to fail. A manual clock is still read only when the command starts.
+
+## With `--set since=now`, a row got the time of the one before
+
+**Found by** an independent test of the command line.
+
+**How it showed.** A CSV pipe's change lost to one made a second earlier over HTTP. With a row every 8 s, all but the first were `late`.
+
+**Cause.** Constants were filled in when a row began, and the parser begins a row before it waits for its bytes.
+
+**Fix.** `RowBuilder` reads the stamp when the row ends, whether its time is missing, is `now`, or is set to that. It costs nothing.
+
+**A wrong turn.** At first the row had no time until then. But a quoted text over several lines is compared with its own first line just before, and so was refused (`suchARowMayHaveTextOverTwoLines`).
+
+**Test.** `TableStampTest.soAreThoseWhoseTimeIsNow` failed before. The finder's script passes on three nodes.

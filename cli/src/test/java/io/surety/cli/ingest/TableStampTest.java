@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
@@ -118,6 +119,33 @@ class TableStampTest {
     }
 
     @Test
+    void soAreThoseWhoseTimeIsNow() throws Exception {
+        TextOptions setToNow = new TextOptions(
+                UTF_8,
+                List.of(),
+                null,
+                0,
+                TextOptions.DecimalMark.UNSTATED,
+                null,
+                null,
+                null,
+                Map.of("since", "now"),
+                false,
+                true);
+        assertThat(pipedTimes(setToNow, 0, "home,feeder\n1,a\n2,a\n", "1,b\n3,", "b\n4,b"))
+                .containsExactly(1000L, 1000L, 2000L, 3000L, 3000L);
+        clockMs.set(0);
+        assertThat(pipedTimes(0, "since,home,feeder\nnow,1,a\nnow,2,", "b\n7,3,b\n"))
+                .containsExactly(1000L, 2000L, 7000L);
+    }
+
+    @Test
+    void suchARowMayHaveTextOverTwoLines() throws Exception {
+        assertThat(pipedTimes(0, "since,home,feeder\nnow,1,\"north\n", "side\"\n"))
+                .containsExactly(2000L);
+    }
+
+    @Test
     void aPipeWithNoPauseHasOneTime() throws Exception {
         assertThat(pipedTimes(0, "home,feeder\n" + "17,north\n".repeat(50_000)))
                 .hasSize(50_000)
@@ -130,8 +158,13 @@ class TableStampTest {
         assertThat(pipedTimes(1500, "home,feeder\n1,a\n", "1,b\n")).containsExactly(1500L, 2000L);
     }
 
-    /** Each piece comes after a pause, at the next whole second. Taking rows takes a millisecond. */
     private List<Long> pipedTimes(long leadMs, String... pieces) throws IOException, InterruptedException {
+        return pipedTimes(TextOptions.DEFAULTS, leadMs, pieces);
+    }
+
+    /** Each piece comes after a pause, at the next whole second. Taking rows takes a millisecond. */
+    private List<Long> pipedTimes(TextOptions options, long leadMs, String... pieces)
+            throws IOException, InterruptedException {
         List<InputStream> writes = new ArrayList<>();
         for (String piece : pieces) {
             long writtenMs = (writes.size() + 1) * 1000L;
@@ -154,7 +187,7 @@ class TableStampTest {
             @Override
             public void close() {}
         };
-        Text text = new Text(Format.CSV, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
+        Text text = new Text(Format.CSV, InputStream::nullInputStream, 0, options, true);
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
         InputStream before = System.in;
         System.setIn(new SequenceInputStream(Collections.enumeration(writes)));

@@ -54,6 +54,7 @@ final class RowBuilder {
     private boolean reusesArrays;
     private int lastChunkRows;
     private @Nullable Stamp stamp;
+    private boolean awaitsStamp;
     private @Nullable String otherTime;
     private long sequence;
     private long lastSequence;
@@ -151,6 +152,7 @@ final class RowBuilder {
 
     /** Those of the row that has been begun; empty if it is invalid. */
     List<Object> values() {
+        fillStamp();
         return problem != null || !unfilled().isEmpty()
                 ? List.of()
                 : readings.valuesOf(reading, IntStream.range(0, columnCount()));
@@ -209,6 +211,7 @@ final class RowBuilder {
         problem = null;
         filled = 0;
         hasUnknownField = false;
+        awaitsStamp = false;
         otherTime = null;
         if (keepText) {
             kept.clear();
@@ -239,7 +242,7 @@ final class RowBuilder {
                 && stamp != null
                 && column == timeColumn
                 && Stamp.NOW.equals(new String(text, from, to - from))) {
-            readings.longs(column)[reading] = stamp.timeMs();
+            awaitsStamp = true;
             cause = null;
         }
         if (cause != null || filledIn[column] == begun || keepText) {
@@ -402,6 +405,7 @@ final class RowBuilder {
                 fillMissing(column);
             }
         }
+        fillStamp();
         String doubt = problem == null && placer != null
                 ? placer.place(readings, reading, rowsBeforeChunk + rows, parser.times.repeatMs())
                 : null;
@@ -420,6 +424,13 @@ final class RowBuilder {
         rows++;
     }
 
+    /** Not before the row's last field, since a parser may begin a row and then wait for its bytes. */
+    private void fillStamp() {
+        if (awaitsStamp && stamp != null) {
+            readings.longs(timeColumn)[reading] = stamp.timeMs();
+        }
+    }
+
     private void fillMissing(int column) {
         if (otherTime != null && column == timeColumn) {
             kept.setAside(otherTime);
@@ -430,7 +441,7 @@ final class RowBuilder {
                             + ", and otherwise use the option set "
                             + name(column) + "=" + Stamp.NOW);
         } else if (stamp != null && column == timeColumn) {
-            readings.longs(column)[reading] = stamp.timeMs();
+            awaitsStamp = true;
             kept.put(column, Stamp.NOW);
             filled++;
         } else if (!mayBeNull(column)) {
