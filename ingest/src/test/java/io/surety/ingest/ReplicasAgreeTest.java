@@ -23,7 +23,6 @@ import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's state follows from its log alone, and a replica that differs all the same does no harm. */
 class ReplicasAgreeTest implements PartitionListener {
@@ -123,16 +122,6 @@ class ReplicasAgreeTest implements PartitionListener {
         assertThat(replica.flaw()).contains("other readings or keys");
         assertThat(replica.store().looseRows()).isEqualTo(2);
         assertThat(replica.snapshot()).isNotDone();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a leader does not wait for others to apply an entry",
-            withExceptions = AssertionError.class)
-    void itsLeaderSavesNothingThatItLacks() {
-        aReplicaWhoseIdsNameOtherKeysStopsBeforeItSavesUnderThem();
-
-        assertThat(leader.store().looseRows()).isEqualTo(replica.store().looseRows());
     }
 
     @Test

@@ -46,6 +46,7 @@ public sealed interface Command {
             case GrantKeys.TAG -> GrantKeys.read(in);
             case TakeKeys.TAG -> new TakeKeys(in.getCount(Integer.MAX_VALUE));
             case Witness.TAG -> new Witness(Formats.readList(in, Outcome::read));
+            case Agreed.TAG -> new Agreed();
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -277,6 +278,16 @@ public sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             Formats.writeList(out.putByte(TAG), outcomes, outcome -> outcome.write(out));
+        }
+    }
+
+    /** Since the upgrade, a majority has applied a {@link Witness} and found no difference. */
+    record Agreed() implements Command {
+        static final int TAG = 31;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG);
         }
     }
 

@@ -3,6 +3,8 @@ package io.surety.ingest.machine;
 import io.surety.ingest.Formats;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Outcome;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
@@ -10,7 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Compares what recent entries did at this replica with what they did at the leader. None of it is replicated. */
+/** Compares what recent entries did at this replica with what they did at the leader. Only {@link #isUnchecked} is replicated. */
 final class Agreement {
     /** Far more than a leader has in flight. */
     private static final int MOST_REMEMBERED = 64;
@@ -27,7 +29,7 @@ final class Agreement {
 
     /** How readings are laid out is left out, since release 0.3.0 could leave that unequal with no harm done. */
     void note(long index, int version, long savedRows) {
-        unchecked = version < Formats.WITNESSES;
+        unchecked |= version < Formats.WITNESSES;
         long digest = 0;
         for (long part : new long[] {savedRows, store.floor(), store.keys().digest()}) {
             digest = HashCommon.murmurHash3(digest + part);
@@ -41,8 +43,10 @@ final class Agreement {
     /** At the leader, the outcomes that it has yet to log, or null. */
     @Nullable
     Command testimony() {
-        List<Outcome> untold =
-                recent.stream().filter(own -> own.index() > toldThrough).toList();
+        // The check after an upgrade cannot rely on an earlier entry, which may not have been committed.
+        List<Outcome> untold = recent.stream()
+                .filter(own -> own.index() > toldThrough || (unchecked && own.equals(recent.getLast())))
+                .toList();
         if (untold.isEmpty()) {
             return null;
         }
@@ -77,8 +81,16 @@ final class Agreement {
         return unchecked;
     }
 
-    void restored(int version) {
-        unchecked = version < Formats.WITNESSES;
+    void agreed() {
+        unchecked = false;
+    }
+
+    void write(ByteWriter out) {
+        out.putBoolean(unchecked);
+    }
+
+    void restore(ByteReader in, int version) {
+        unchecked = version < Formats.WITNESSES || in.getBoolean();
         recent.clear();
     }
 }

@@ -160,6 +160,7 @@ final class EntryRunner {
                 judge.recount();
             }
             case Command.Witness _ -> {}
+            case Command.Agreed _ -> state.agreement.agreed();
             case Command.Sync _ -> {
                 // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
                 return Math.max(newestBoundByOldTerms(), StreamSchema.slideOf(endMs));

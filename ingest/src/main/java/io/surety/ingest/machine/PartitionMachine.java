@@ -130,7 +130,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return state.agreement.testimony();
     }
 
-    /** Whether it is as an earlier release left it. Its key ids may then name other keys at other replicas. */
+    /** Whether no majority has compared what an earlier release left. Its key ids may then name other keys elsewhere. */
     public boolean isUnchecked() {
         return state.agreement.isUnchecked();
     }

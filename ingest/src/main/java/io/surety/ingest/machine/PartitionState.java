@@ -95,6 +95,7 @@ final class PartitionState {
         if (table != null) {
             table.write(out);
         }
+        agreement.write(out);
         return out.toBytes();
     }
 
@@ -118,6 +119,6 @@ final class PartitionState {
             table.restore(in);
         }
         judge.followColumns();
-        agreement.restored(version);
+        agreement.restore(in, version);
     }
 }

@@ -19,6 +19,7 @@ import io.surety.ingest.leader.Inquiry;
 import io.surety.ingest.leader.Intake;
 import io.surety.ingest.leader.Proposer;
 import io.surety.ingest.leader.Rolls;
+import io.surety.ingest.leader.UpgradeCheck;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.LoanReply;
 import io.surety.ingest.log.LoanRequest;
@@ -65,6 +66,7 @@ public final class Partition {
     private final Proposer proposer;
     private final Borrower borrower;
     private final Intake intake;
+    private final UpgradeCheck upgradeCheck;
     private final Closer closer;
     private final SpillKeeper spillKeeper;
     private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
@@ -92,6 +94,7 @@ public final class Partition {
         proposer = new Proposer(loop, platform.clock(), group, context, machine);
         borrower = new Borrower(loop, context, machine, proposer);
         intake = new Intake(loop, machine, proposer, borrower);
+        upgradeCheck = new UpgradeCheck(loop, group, machine, proposer);
         closer = new Closer(loop, group, context, machine, proposer);
         group.onLeaderChange(closer::leaderChanged);
         loop.execute(closer::leaderChanged);
@@ -109,8 +112,11 @@ public final class Partition {
 
     /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
-        if (machine.isUnchecked()) {
-            return sync().thenComposeAsync(_ -> ingest(batch, stamp), loop);
+        if (upgradeCheck.isDue()) {
+            return withClock((reply, _) -> upgradeCheck.await(
+                    batch.length,
+                    () -> loop.when(ingest(batch, stamp), reply::complete, reply::completeExceptionally),
+                    reply::completeExceptionally));
         }
         return withClock((reply, clockMs) -> intake.accept(batch, context.nullable(), stamp, clockMs, reply));
     }
