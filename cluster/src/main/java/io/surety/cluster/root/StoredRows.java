@@ -53,9 +53,7 @@ final class StoredRows {
                         .tasksOf(stream.id())
                         .forEach(reader ->
                                 decided.put(reader.id(), machine.decidedThrough(FeedId.results(reader.id()))));
-                Backups.add(
-                        draft,
-                        new Backups.Gap(stream.id(), task.start(), through, decided, stream.origin(), null, null));
+                Backups.add(draft, new Backups.Gap(stream.id(), task.start(), through, decided, stream.origin()));
             }
         }
         for (TaskEntry reader : graph.map().tasks()) {

@@ -83,6 +83,14 @@ public record Backups(
             this(streamId, from, to, decided, null, null, null);
         }
 
+        public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided, long openAfter) {
+            this(streamId, from, to, decided, openAfter, null, null);
+        }
+
+        private Gap withDoubt(@Nullable Doubt newer) {
+            return new Gap(streamId, from, to, decided, openAfter, partition, newer);
+        }
+
         boolean touches(TaskEntry task, long windowEnd) {
             return task.streamId() == streamId
                     && windowEnd > Math.max(from, decided.getOrDefault(task.id(), from))
@@ -157,7 +165,7 @@ public record Backups(
         Stream<Gap> lost = new Graph(map)
                 .streamsBehind(derived).stream()
                         .flatMap(source -> before.gaps.stream().filter(gap -> gap.streamId == source.id()))
-                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>(), null, null, gap.doubt));
+                        .map(gap -> new Gap(derived.id(), gap.from, gap.to, new TreeMap<>()).withDoubt(gap.doubt));
         List<Gap> inherited = Stream.concat(suspect, lost)
                 .distinct()
                 .sorted(Comparator.comparingLong(Gap::from))
@@ -166,8 +174,7 @@ public record Backups(
             // Derived streams come and go with their tasks, so their gaps must not pile up.
             Stream<Gap> needed =
                     before.gaps.stream().filter(gap -> map.stream(gap.streamId).isPresent());
-            draft.put(new Backups(
-                    before.pins, Stream.concat(needed, inherited.stream()).toList(), before.waived, before.recovering));
+            draft.put(before.withGaps(Stream.concat(needed, inherited.stream())));
         }
     }
 
@@ -178,12 +185,7 @@ public record Backups(
             return;
         }
         Doubt ended = new Doubt(table.id(), StreamSchema.slideOf(draft.clockMs(table)));
-        List<Gap> gaps = before.gaps.stream()
-                .map(gap -> gap.doubts(table)
-                        ? new Gap(gap.streamId, gap.from, gap.to, gap.decided, gap.openAfter, gap.partition, ended)
-                        : gap)
-                .toList();
-        draft.put(new Backups(before.pins, gaps, before.waived, before.recovering));
+        draft.put(before.withGaps(before.gaps.stream().map(gap -> gap.doubts(table) ? gap.withDoubt(ended) : gap)));
         draft.record("took table " + table.name() + " to be whole again", "requested");
     }
 
@@ -195,7 +197,7 @@ public record Backups(
                 .filter(stream -> !stream.derived())
                 .map(StreamEntry::id)
                 .toList();
-        draft.put(new Backups(map.backups().pins, map.backups().gaps, due, ingested));
+        draft.put(map.backups().withRecovery(due, ingested));
     }
 
     /** Takes a slide that all of a stream's partitions have closed, on enough disks. */
@@ -204,23 +206,19 @@ public record Backups(
         if (before.recovering.contains(stream.id()) && closed > before.waivedThrough(stream.id())) {
             List<Long> others =
                     before.recovering.stream().filter(id -> id != stream.id()).toList();
-            draft.put(new Backups(before.pins, before.gaps, before.waived, others));
+            draft.put(before.withRecovery(before.waived, others));
         }
     }
 
     /** For when every part has all its copies again. A stream that is idle, or was deleted, closes no later slide. */
     public static void endRecovery(Draft draft) {
         Backups before = draft.map().backups();
-        draft.put(new Backups(before.pins, before.gaps, before.waived, List.of()));
+        draft.put(before.withRecovery(before.waived, List.of()));
     }
 
     public static void add(Draft draft, Gap gap) {
         Backups before = draft.map().backups();
-        draft.put(new Backups(
-                before.pins,
-                Stream.concat(before.gaps.stream(), Stream.of(gap)).toList(),
-                before.waived,
-                before.recovering));
+        draft.put(before.withGaps(Stream.concat(before.gaps.stream(), Stream.of(gap))));
     }
 
     /** Whether it is a table that may still lack changes. */
@@ -288,11 +286,18 @@ public record Backups(
 
     private static void replacePins(Draft draft, Predicate<Pin> gone, List<Pin> added) {
         Backups before = draft.map().backups();
-        draft.put(new Backups(
-                Stream.concat(before.pins.stream().filter(gone.negate()), added.stream())
-                        .toList(),
-                before.gaps,
-                before.waived,
-                before.recovering));
+        draft.put(before.withPins(Stream.concat(before.pins.stream().filter(gone.negate()), added.stream())));
+    }
+
+    private Backups withPins(Stream<Pin> newer) {
+        return new Backups(newer.toList(), gaps, waived, recovering);
+    }
+
+    private Backups withGaps(Stream<Gap> newer) {
+        return new Backups(pins, newer.toList(), waived, recovering);
+    }
+
+    private Backups withRecovery(SortedMap<Long, Long> newWaived, List<Long> newRecovering) {
+        return new Backups(pins, gaps, newWaived, newRecovering);
     }
 }
