@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ClusterStatus.TaskStatus;
 import io.surety.control.ControlSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The labels of joins and readers, after a restore. */
@@ -43,6 +45,31 @@ class RestoredGraphTest {
                 .noneMatch(result -> result.get("quality").has("gap"));
         assertThat(grid.results("joined", backedUp + 2, backedUp + 14))
                 .allMatch(result -> result.get("quality").has("gap"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the backup of a table that never changed again is the same",
+            withExceptions = AssertionError.class)
+    void aJoinKeepsItsGapWhileItsTableLacksAChange() {
+        grid.apply(JOIN.formatted("wall", "wall", SECONDS));
+        sendForHome("homes", "feeder", "north");
+        BackupMachine operator = new BackupMachine(grid.simulation);
+        operator.backUp(grid.cluster);
+        sendForHome("homes", "feeder", "south");
+        grid.moveTo(operator.restore(3));
+        grid.run(30);
+        long end = now() + 1;
+        sendForHome("readings", "a", 1L);
+
+        JsonNode result = grid.results("joined", end, end).getFirst();
+        boolean isTrue = "south".equals(Grid.rowsOf(result).getFirst().get("feeder"));
+        assertThat(isTrue || result.get("quality").has("gap")).as("%s", result).isTrue();
+    }
+
+    private void sendForHome(String stream, String column, Object value) {
+        grid.send(stream, List.of(Map.of("ts", grid.simulation.nowMs(), "home", 17L, column, value)));
+        grid.run(5);
     }
 
     @Test
