@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +61,36 @@ class RepeatedCallsTest {
 
         assertThat(advance.call()).startsWith("200").contains("\"now\":" + (START + 5));
         assertThat(ticketed("POST", "/v1/streams/b/clock", body).call()).startsWith("409");
+    }
+
+    @Test
+    void norIsOneWhoseStreamHasGoneLive() throws Exception {
+        api.apply(stream("e"), false);
+        long start = System.currentTimeMillis() / 1000 - 60;
+        List<Callable<String>> moves =
+                List.of(move("now", start), move("seal", start + 1), move("close", start + 2), move("now", start + 5));
+        Callable<String> neverSent = move("now", start + 6);
+        for (Callable<String> move : moves) {
+            assertThat(move.call()).startsWith("200");
+        }
+        Callable<String> backwards = move("now", start + 4);
+        assertThat(backwards.call()).startsWith("409");
+
+        api.apply(stream("e").replace("manual", "wall"), false);
+        Callable<String> tooLate = move("seal", start + 1);
+        assertThat(tooLate.call()).startsWith("409");
+        api.apply(stream("e").replace("manual", "wall").replace("1h", "2h"), false);
+
+        for (Callable<String> move : moves) {
+            assertThat(move.call()).startsWith("200").contains("\"now\":" + (start + 5));
+        }
+        for (Callable<String> move : List.of(neverSent, backwards, tooLate)) {
+            assertThat(move.call()).startsWith("409");
+        }
+    }
+
+    private static Callable<String> move(String field, long time) throws InterruptedException {
+        return ticketed("POST", "/v1/streams/e/clock", "{\"" + field + "\": " + time + "}");
     }
 
     @Test

@@ -9,12 +9,29 @@ import io.surety.protocol.SuretyException;
 final class ClockEdits {
     private ClockEdits() {}
 
+    /** Whether the stream has gone live since the call began, with its manual clock where a copy of the call would leave it. */
+    static boolean wasDoneBeforeGoingLive(Draft draft, StreamEntry stream, ClockMove move) {
+        ManualClock last = draft.manualClock(stream.id());
+        return stream.definition().wallClock()
+                && move.seenMs() != null
+                && move.seenMs() <= last.nowMs()
+                && !goesBack(last, move)
+                && last.movedBy(move).equals(last);
+    }
+
+    /** A time that was not yet past when its ticket was taken has only been overtaken, perhaps after a first copy had set it. */
+    private static boolean goesBack(ManualClock clock, ClockMove move) {
+        return move.nowMs() != null
+                && move.nowMs() < clock.nowMs()
+                && (move.seenMs() == null || move.nowMs() < move.seenMs());
+    }
+
     static void move(Draft draft, StreamEntry stream, ClockMove move) {
         if (stream.definition().wallClock()) {
             throw new SuretyException(ErrorCode.CONFLICT, "stream " + stream.name() + " follows the wall clock");
         }
         ManualClock before = draft.manualClock(stream.id());
-        if (move.nowMs() != null && move.nowMs() < before.nowMs()) {
+        if (goesBack(before, move)) {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
                     "the clock of " + stream.name() + " shows " + Seconds.of(before.nowMs()) + ", and never goes back");

@@ -75,7 +75,12 @@ public final class UserEdits {
     /** It leaves no receipt: a clock never goes back, so a second copy has nothing to do. */
     public static void moveClock(Draft draft, String name, ClockMove move, Request request) {
         Backups.requireClocksMayMove(draft);
-        ClockEdits.move(draft, streamOf(draft, name, request), move);
+        StreamEntry stream = streamOf(draft, name, request);
+        boolean changed = request.overtakenBy(draft).streams().stream()
+                .anyMatch(change -> change.name().equals(name));
+        if (!changed || !ClockEdits.wasDoneBeforeGoingLive(draft, stream, move)) {
+            ClockEdits.move(draft, stream, move);
+        }
     }
 
     public static void confirmTable(Draft draft, String name, Request request) {

@@ -1,17 +1,17 @@
 package io.surety.server.http;
 
 import io.surety.api.ClockMove;
-import io.surety.api.ClockState;
 import io.surety.api.Gateway;
+import io.surety.api.StreamsView;
 import io.surety.api.Ticket;
-import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.Json;
 import io.surety.query.manifest.FirstResults;
 import io.surety.query.manifest.Manifest;
-import io.surety.server.request.Failures;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,31 +35,40 @@ record ClockCall(Gateway gateway) {
         if (closeMs != null ? moves : limitMs != null || (!moves && load == null)) {
             throw Parameters.bad(SHAPE);
         }
-        ClockMove move = new ClockMove(nowMs, sealMs == null ? null : Math.floorDiv(sealMs, 1000), load);
+        Long seal = sealMs == null ? null : Math.floorDiv(sealMs, 1000);
         return new Tickets(gateway)
                 .use(
                         request,
-                        ticket -> closeMs == null
-                                ? move(request, move, ticket).thenApply(Reply::ok)
-                                : closeWindows(request.name(), StreamSchema.slideOf(closeMs), limitMs, load, ticket));
+                        ticket -> seenBy(request).thenCompose(seen -> {
+                            ClockMove move = new ClockMove(
+                                    nowMs,
+                                    seal,
+                                    load,
+                                    seen.map(Sighting::clockMs).orElse(null));
+                            return closeMs == null
+                                    ? gateway.moveClock(request.name(), move, ticket)
+                                            .thenApply(Reply::ok)
+                                    : closeWindows(
+                                            request.name(), StreamSchema.slideOf(closeMs), limitMs, move, ticket);
+                        }));
     }
 
-    /** A time that was not yet past when its ticket was taken has been overtaken, perhaps after a first copy had set it. */
-    private CompletableFuture<ClockState> move(Request request, ClockMove move, Ticket ticket) {
+    /** The stream's clock in the ticket that the request has brought. */
+    private CompletableFuture<Optional<Sighting>> seenBy(Request request) {
         TicketClocks taken = Tickets.clocksOf(request);
-        Long nowMs = move.nowMs();
-        return gateway.moveClock(request.name(), move, ticket).exceptionallyCompose(thrown -> {
-            boolean overtaken = Failures.explain(thrown).code() == ErrorCode.CONFLICT
-                    && taken != null
-                    && nowMs != null
-                    && gateway.streams().streams().stream()
-                            .filter(stream -> stream.name().equals(request.name()))
-                            .map(stream -> taken.byStream().get(stream.id()))
-                            .anyMatch(seen -> seen != null && seen.clockMs() <= nowMs);
-            return overtaken
-                    ? gateway.moveClock(request.name(), new ClockMove(null, move.seal(), move.load()), ticket)
-                    : CompletableFuture.failedFuture(thrown);
-        });
+        if (taken == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<?> known =
+                idOf(request.name()).isPresent() ? CompletableFuture.completedFuture(true) : gateway.updateStreams();
+        return known.thenApply(_ -> idOf(request.name()).map(taken.byStream()::get));
+    }
+
+    private Optional<Long> idOf(String name) {
+        return gateway.streams().streams().stream()
+                .filter(stream -> stream.name().equals(name))
+                .map(StreamsView.Stream::id)
+                .findFirst();
     }
 
     /**
@@ -67,11 +76,11 @@ record ClockCall(Gateway gateway) {
      * than the ticket do not count, or a late copy of the call would seal more than the first.
      */
     private CompletableFuture<Reply> closeWindows(
-            String stream, long slide, @Nullable Long limitMs, ClockMove.@Nullable Progress load, Ticket ticket) {
+            String stream, long slide, @Nullable Long limitMs, ClockMove call, Ticket ticket) {
         return tasksOlderThan(ticket).thenCompose(manifest -> {
             long windowEnd = FirstResults.latest(manifest, stream, slide);
             long seal = limitMs == null ? windowEnd : Math.min(windowEnd, Math.floorDiv(limitMs, 1000));
-            return gateway.moveClock(stream, new ClockMove(null, seal, load), ticket)
+            return gateway.moveClock(stream, new ClockMove(null, seal, call.load(), call.seenMs()), ticket)
                     .thenApply(state ->
                             Reply.ok(Json.MAPPER.<ObjectNode>valueToTree(state).put("window_end", windowEnd)));
         });
