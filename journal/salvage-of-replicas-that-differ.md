@@ -11,6 +11,6 @@ We mended the first alone, and the finder's script still failed.
 
 **Fix.** While a partition is as an earlier release left it, its leader commits an empty entry before it takes a batch. A copied log keeps its indexes. Salvage says when a copy stops for differing, and from which time it lacks readings.
 
-**Open.** The odd leader still acknowledges the batches of the moment before the others step aside, and only its own copy has those. A follower confirms an entry when it is on disk, not when it is applied. So the finder's script still fails: that second is now empty, where it had other keys. Waiting for a majority to apply the first outcome would cure it, but followers do not report that.
+**Left open, and [fixed later](odd-leader-after-an-upgrade.md).** The odd leader still acknowledges the batches of the moment before the others step aside, and only its own copy has those. A follower confirms an entry when it is on disk, not when it is applied. So the finder's script still fails: that second is now empty, where it had other keys. Waiting for a majority to apply the first outcome would cure it, but followers do not report that.
 
-**Tests.** `StoredLogTest.theFirstBatchAfterTheUpgrade…` and `ReplicasAgreeTest.aCopyOfItsLogStopsThereToo` each fail without their part. `itsLeaderSavesNothingThatItLacks` is marked.
+**Tests.** `StoredLogTest.theFirstBatchAfterTheUpgrade…` and `ReplicasAgreeTest.aCopyOfItsLogStopsThereToo` each fail without their part. `itsLeaderSavesNothingThatItLacks` was marked.
