@@ -159,6 +159,12 @@ class ExpiredResultsTest extends Fixture {
             from loads a left join loads b using (window_end, home) group by window_end > THEN order by 1 limit 1 | 50
             from loads join (select home, avg(load) from loads group by 1) b using (home) group by window_end > THEN order by 1 limit 1 | 50
             from loads, (select max(window_end) as t from loads) n group by window_end > t - AGO order by 1 limit 1 | 50
+            from (select window_end, home, case when load > 9.099 - SECONDS * 0.001 then 1 end as alarm from older) o join loads using (window_end, home) where alarm is not null | 5
+            from loads where window_end = (select distinct window_end from loads order by 1 desc limit 1 offset SECONDS) | 10
+            from (select window_end from loads union select window_end from loads order by window_end desc limit SECONDS) a | 5
+            from (select a.* from loads a join loads b using (window_end, home) where home = 1 order by window_end desc limit SECONDS) c | 5
+            from (select window_end, avg(load) from loads group by all order by 1 desc limit SECONDS) a | 5
+            * 0 + sum(v) from (select distinct first_value(count(*)) over (order by date_bin(AGO + interval '1 s', window_end, THEN) desc) as v from loads group by date_bin(AGO + interval '1 s', window_end, THEN)) a | 60
             """)
     void aQueryIsAnsweredOnlyWhileItsRangeIsRetained(String query, String count) throws SQLException {
         results.tables.addAll(List.of(FakeResults.KEPT, FakeResults.OLDER));
@@ -174,9 +180,6 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the run does not note whether a key had that many rows",
-            withExceptions = AssertionError.class)
     void theRanksThatAreAddedUpMustBeRetained() {
         refused("""
                 select sum(load) from (select load, row_number() over (partition by home order by window_end desc) as r from loads) a
@@ -184,8 +187,8 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the run does not note each key's latest time", withExceptions = AssertionError.class)
     void whatEachKeysLatestRowIsMadeOfMustBeRetained() {
+        results.tables.add(FakeResults.OLDER);
         assertAll("""
                 l.load from older o left join loads l using (window_end, home) where o.load in (1.005, 2.099) order by home, window_end desc
                 count(*) from loads group by home, window_end::date order by home, window_end::date desc
@@ -193,25 +196,47 @@ class ExpiredResultsTest extends Fixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the rows that it skips are not counted", withExceptions = AssertionError.class)
     void theRowAtAnOffsetMustBeRetained() {
         refused("select load from loads where home = 1 order by window_end desc offset 95 limit 1", "72000");
     }
 
     @Test
-    @ExpectedToFail(value = "such a condition gives no start", withExceptions = AssertionError.class)
     void whatAConditionOnBothSidesOfAJoinPicksMustBeRetained() {
+        results.tables.add(FakeResults.OLDER);
         refused(
                 "select count(*) from older o join loads l using (window_end, home) where o.load = 1.005 or l.load = 2.099",
                 "72000");
     }
 
     @Test
-    @ExpectedToFail(value = "rows of one bucket are taken to come in order", withExceptions = AssertionError.class)
     void theEarlierPeersOfAFrameMustBeRetained() {
         refused("""
                 select total from (select window_end, sum(load) over (order by window_end::date desc) as total from loads) a
                 where window_end = to_timestamp(%d)""".formatted(FakeResults.NEWEST), "72000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is taken to be of whatever is retained", withExceptions = AssertionError.class)
+    void otherWaysToCountBackMustFindTheirRowsRetained() {
+        results.tables.add(FakeResults.OLDER);
+        assertAll("""
+                (array_agg(load order by window_end desc))[95] from loads where home = 1
+                arg_max(n, d) from (select window_end::date as d, count(*) as n from loads group by 1) a
+                (select count(*) from (from loads b where b.home = a.home and b.window_end < a.window_end order by window_end desc limit 95) c) from loads a where load = 1.099
+                distinct on (home) home from older o join loads using (window_end, home) where o.load in (1.005, 2.099) order by home, window_end desc
+                * from (with n as (select row_number() over (order by window_end desc) as r from loads where home = 1) from n a join n b on b.r = a.r + 94 where a.r = 1) c
+                """.lines().map(query -> () -> refused("select " + query, "72000")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            * from loads order by window_end desc limit 5000 | 900
+            * from loads order by window_end desc limit 100 offset 850 | 50
+            distinct window_end, home from loads order by 1 desc, 2 limit 10 offset 200 | 10
+            * from (select row_number() over (partition by home order by window_end desc) as r from loads) a where r <= 95 | 900
+            """)
+    void aListingEndsWithWhatIsRetained(String query, int rows) throws SQLException {
+        assertThat(ask("select " + query)).hasSize(rows);
     }
 
     @Test

@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 /** The tasks as tables, for one query at a time. */
 public final class Database implements AutoCloseable {
     /** DuckDB holds an answer outside its limit on memory. */
-    private static final int MAX_ROWS = 1_000_000;
+    static final int MAX_ROWS = 1_000_000;
 
     private static final Pattern NEWEST = Pattern.compile(
             "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
@@ -46,6 +46,7 @@ public final class Database implements AutoCloseable {
     private final Picks picks = new Picks();
     private final Frames frames = new Frames();
     private final Compared compared = new Compared();
+    private final Kept kept = new Kept();
     private Map<String, String> settings = Map.of();
     private @Nullable Reading reading;
 
@@ -61,6 +62,7 @@ public final class Database implements AutoCloseable {
         picks.register(sandbox.connection());
         frames.register(sandbox.connection());
         compared.register(sandbox.connection());
+        kept.register(sandbox.connection());
         Floats.register(sandbox.connection());
         catalog.create(settings);
     }
@@ -139,7 +141,11 @@ public final class Database implements AutoCloseable {
                 String numbered = Frames.numberedIn(marked, sandbox);
                 plans = numbered.equals(sql) ? plans : plansOf(SqlText.of(numbered));
                 plans.forEach(Compared::unwrapIn);
-                sql = picks.notedIn(frames.notedIn(marked, sandbox), Ranks.lastKeptIn(plans), sandbox);
+                List<Operator> steps = plans.stream()
+                        .flatMap(plan -> new Operator(plan, null, tasks(reads), Evidence.NONE).steps())
+                        .toList();
+                kept.expect(steps.stream().flatMap(Latest::of).toList());
+                sql = picks.notedIn(frames.notedIn(marked, steps, sandbox), Ranks.lastKeptIn(plans), sandbox);
             }
             if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
@@ -149,7 +155,7 @@ public final class Database implements AutoCloseable {
             sandbox.execute("ROLLBACK");
         }
         if (inDoubt) {
-            doubt(wanted(plans, reads, new Trials(sandbox, picks, frames, compared, reads)), reads)
+            doubt(wanted(plans, reads, new Trials(sandbox, picks, frames, compared, kept, reads)), reads)
                     .ifPresent(refusal -> {
                         throw refusal;
                     });
@@ -175,12 +181,14 @@ public final class Database implements AutoCloseable {
     }
 
     private Map<String, List<Box>> wanted(List<JsonNode> plans, Reading reads, Evidence evidence) {
-        return PlanFilters.wanted(
-                plans,
-                new Operator.Tasks(
-                        task -> reads.newestWithRows(table(task)),
-                        task -> table(task).key()),
-                evidence);
+        return PlanFilters.wanted(plans, tasks(reads), evidence);
+    }
+
+    private Operator.Tasks tasks(Reading reads) {
+        return new Operator.Tasks(
+                task -> reads.newestWithRows(table(task)),
+                reads::oldestRead,
+                task -> table(task).key());
     }
 
     private Optional<SqlFailure> doubt(Map<String, List<Box>> wanted, Reading reads) {

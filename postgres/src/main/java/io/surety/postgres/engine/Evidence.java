@@ -5,7 +5,6 @@ import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -18,9 +17,14 @@ interface Evidence {
         return UNCLEAR;
     }
 
-    /** What a frame that counts rows asks for, if it is used from some time on. */
-    default List<Box> counted(JsonNode call, OptionalLong from) {
-        return UNCLEAR;
+    /** Of a call that counts rows. */
+    default Optional<Frames.Frame> frame(JsonNode call) {
+        return Optional.empty();
+    }
+
+    /** What a step kept of each key. */
+    default Optional<List<Kept.Rows>> kept(Latest step) {
+        return Optional.empty();
     }
 
     /** The times, in seconds, that a column with a mark of {@link Compared} had. */

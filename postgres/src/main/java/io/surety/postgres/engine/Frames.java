@@ -3,35 +3,78 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
+import io.surety.postgres.engine.Operator.Read;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Notes for {@link Reaches}, as a query runs, which frames had too few rows. */
+/** Notes for {@link Reaches}, as a query runs, how far back the frames went that count rows. */
 final class Frames {
-    private final Map<String, Frame> frames = new HashMap<>();
+    /** The time at the edge of a frame that had too few rows. */
+    static final double CUT = Double.NEGATIVE_INFINITY;
 
-    private static final class Frame {
-        boolean wasWhole;
-        double lastCut = Double.NEGATIVE_INFINITY;
+    /** Of all a query's frames. */
+    private static final int MAX_TIMES = 200_000;
+
+    private final Map<Integer, Frame> frames = new HashMap<>();
+
+    static final class Frame {
+        /** By the rows' time. */
+        private final TreeMap<Double, Double> edges = new TreeMap<>();
+
+        private boolean wasWhole;
+
+        boolean wasEverWhole() {
+            return wasWhole || edges.isEmpty();
+        }
+
+        /** Of the rows from a time on. */
+        double earliestEdge(double from) {
+            return edges.tailMap(from).values().stream().reduce(Double.POSITIVE_INFINITY, Math::min);
+        }
     }
 
-    /** Of a window function, as parsed or planned. */
-    static String earlierEdge(JsonNode call) {
-        return is(call.at("/orders/0"), "type", "DESCENDING") ? "end" : "start";
+    /**
+     * How a planned call is ordered by time.
+     *
+     * @param keys how many terms come before any time
+     * @param time the term that tells it best
+     * @param edge the frame's earlier one
+     */
+    record Order(int keys, int time, String edge) {
+        static Optional<Order> of(JsonNode call, Operator input) {
+            JsonNode orders = call.path("orders");
+            List<JsonNode> keys = orders.valueStream()
+                    .takeWhile(order -> !new PlanFilters(input).followsTime(order))
+                    .toList();
+            JsonNode first = orders.path(keys.size());
+            JsonNode next = orders.path(keys.size() + 1);
+            if (first.isMissingNode()
+                    || keys.stream()
+                            .flatMap(key -> new Read(key, input).lineage())
+                            .anyMatch(Matches::isValue)) {
+                return Optional.empty();
+            }
+            boolean isFiner = first.path("type").equals(next.path("type"))
+                    && !Reaches.isExact(new Read(first.path("expression"), input))
+                    && Reaches.isExact(new Read(next.path("expression"), input));
+            return Optional.of(new Order(
+                    keys.size(), keys.size() + (isFiner ? 1 : 0), is(first, "type", "DESCENDING") ? "end" : "start"));
+        }
     }
 
-    static boolean countsRows(JsonNode call) {
-        return isOffset(call) || text(call, earlierEdge(call)).matches("EXPR_\\w+_(ROWS|GROUPS)");
+    static boolean countsRows(JsonNode call, String edge) {
+        return isOffset(call) || text(call, edge).matches("EXPR_\\w+_(ROWS|GROUPS)");
     }
 
     /** Whether it gives the row before or after. In a listing, its null shows that none is retained. */
@@ -40,8 +83,7 @@ final class Frames {
     }
 
     /** Of a call that is ordered by time. */
-    static boolean readsNothingEarlier(JsonNode call) {
-        String edge = earlierEdge(call);
+    static boolean readsNothingEarlier(JsonNode call, String edge) {
         boolean takesLatest = is(call, "type", edge.equals("end") ? "WINDOW_FIRST_VALUE" : "WINDOW_LAST_VALUE")
                 && !text(call, edge.equals("end") ? "start" : "end").startsWith("EXPR");
         return takesLatest
@@ -56,32 +98,53 @@ final class Frames {
     void register(Connection connection) throws SQLException {
         try (var builder = DuckDBFunctions.scalarFunction()) {
             builder.withName("pg_note_frame")
-                    .withParameters(String.class, Double.class)
+                    .withParameters(Integer.class, Double.class, Double.class)
                     .withReturnType(Boolean.class)
-                    .withFunction(this::note)
+                    .withVectorizedFunction((rows, answers) -> rows.stream().forEach(row -> {
+                        note(
+                                rows.vector(0).getInt(row, -1),
+                                rows.vector(1).getDouble(row, CUT),
+                                rows.vector(2).getDouble(row, CUT));
+                        answers.setBoolean(row, true);
+                    }))
                     .register(connection);
         }
         DuckDBDriver.clearFunctionsRegistry();
     }
 
-    /** A frame's key is its number, and whether it is whole. */
-    private Boolean note(@Nullable String key, @Nullable Double time) {
-        String[] parts = String.valueOf(key).split(",", 2);
-        Frame frame = parts.length == 2 ? frames.get(parts[0]) : null;
-        if (frame != null && time != null) {
-            boolean whole = Boolean.parseBoolean(parts[1]);
-            frame.wasWhole |= whole;
-            frame.lastCut = whole ? frame.lastCut : Math.max(frame.lastCut, time);
+    private void note(int number, double time, double edge) {
+        Frame frame = frames.get(number);
+        if (frame != null) {
+            frame.wasWhole |= edge != CUT;
+            frame.edges.merge(time, edge, Math::min);
+            if (frame.edges.size() > 1 + MAX_TIMES / frames.size()) {
+                double oldest = frame.edges.pollFirstEntry().getValue();
+                frame.edges.merge(frame.edges.firstKey(), oldest, Math::min);
+            }
         }
-        return true;
     }
 
-    /** Forgets the last query, and gives this one in a form that notes its frames. */
-    String notedIn(String sql, Sandbox sandbox) throws SQLException {
+    /**
+     * Forgets the last query, and gives this one in a form that notes its frames.
+     *
+     * @param steps of the plans of {@link #numberedIn}
+     */
+    String notedIn(String sql, List<Operator> steps, Sandbox sandbox) throws SQLException {
+        Map<Integer, Order> orders = new HashMap<>();
+        steps.stream()
+                .filter(step -> step.type().equals("WINDOW"))
+                .forEach(step -> step.node()
+                        .path("expressions")
+                        .forEach(call ->
+                                Order.of(call, step.child(0)).ifPresent(order -> orders.put(numberOf(call), order))));
         Syntax syntax = new Syntax(sql, sandbox);
         frames.clear();
-        for (JsonNode call : countingIn(syntax)) {
-            noteFrame(call, syntax);
+        List<JsonNode> calls = countingIn(syntax);
+        for (int number = 0; number < calls.size(); number++) {
+            Order order = orders.get(number);
+            if (order != null && countsRows(calls.get(number), order.edge)) {
+                noteFrame(calls.get(number), number, order, syntax);
+            }
         }
         return syntax.spell();
     }
@@ -98,16 +161,16 @@ final class Frames {
 
     private static List<JsonNode> countingIn(Syntax syntax) {
         return syntax.terms().stream()
-                .filter(term ->
-                        is(term, "class", "WINDOW") && !term.path("orders").isEmpty() && countsRows(term))
+                .filter(term -> is(term, "class", "WINDOW")
+                        && !term.path("orders").isEmpty()
+                        && (countsRows(term, "start") || countsRows(term, "end")))
                 .toList();
     }
 
-    /** A frame is whole if there is a row at its earlier edge. */
-    private void noteFrame(JsonNode call, Syntax syntax) throws SQLException {
-        String key = String.valueOf(frames.size());
-        frames.put(key, new Frame());
-        String edge = earlierEdge(call);
+    /** A frame is whole if a row of its own key is at its earlier edge. */
+    private void noteFrame(JsonNode call, int number, Order order, Syntax syntax) throws SQLException {
+        frames.put(number, new Frame());
+        String edge = order.edge;
         String back = edge.equals("start") ? "PRECEDING" : "FOLLOWING";
         String bound = !isOffset(call)
                 ? text(call, edge)
@@ -116,25 +179,28 @@ final class Frames {
         String far = "greatest(%s(%s::bigint), 0) %s"
                 .formatted(bound.contains(back) ? "" : "-", count.isObject() ? "b" : "1", back);
         String unit = bound.substring(bound.lastIndexOf('_') + 1).toLowerCase(Locale.ROOT);
-        JsonNode keys = call.path("partitions");
-        JsonNode orders = call.path("orders");
+        ArrayNode keys = call.withArrayProperty("partitions").deepCopy();
+        ArrayNode orders = call.withArrayProperty("orders").deepCopy();
+        JsonNode time = orders.path(order.time).path("expression");
+        for (int key = 0; key < order.keys; key++) {
+            keys.add(orders.remove(0).path("expression"));
+        }
         syntax.replace(
                 call,
-                "case when pg_framed(count(*) over (order by 1 %s between %s and %s), '%s', a) then it end"
-                        .formatted(unit, far, far, key),
-                List.of(orders.at("/0/expression"), count));
+                "case when pg_framed(min(pg_frame_time(a)) over (order by 1 %s between %s and %s), %d, a) then it end"
+                        .formatted(unit, far, far, number),
+                List.of(time, count));
         ((ObjectNode) call.at("/case_checks/0/when_expr/children/0"))
                 .set("partitions", keys)
                 .set("orders", orders);
     }
 
-    /** Whether a planned call's frame had too few rows from a time on or, with no such time, always. */
-    boolean wasCut(JsonNode call, OptionalLong from) {
-        Frame frame = frames.get(String.valueOf(
-                ~call.at("/orders/0/expression").path(Compared.MARK).asInt(0)));
-        return frame == null
-                || (from.isPresent()
-                        ? frame.lastCut >= (double) from.getAsLong()
-                        : !frame.wasWhole && frame.lastCut > Double.NEGATIVE_INFINITY);
+    private static int numberOf(JsonNode call) {
+        return ~call.at("/orders/0/expression").path(Compared.MARK).asInt(0);
+    }
+
+    /** Of a planned call. */
+    Optional<Frame> of(JsonNode call) {
+        return Optional.ofNullable(frames.get(numberOf(call)));
     }
 }

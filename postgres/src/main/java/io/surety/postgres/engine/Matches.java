@@ -37,13 +37,15 @@ final class Matches {
         }
         Operator other = join.child(1 - side);
         List<Box> latest = at(DoubleSummaryStatistics::getMax, join, side).orElse(List.of());
-        if (!isPickedByValue(other) || join.above().anyMatch(Matches::keepsLatest)) {
+        boolean isPicked = isPickedByValue(other, startsLate(join, 1 - side)) || isPickedWithin(join, other);
+        if (!hasStart(other, join, used) && (!isPicked || join.above().anyMatch(Matches::keepsLatest))) {
             return latest;
         }
         // The run may have noted times before a range of them was applied.
         long start = Math.max(
                 Reaches.starts(PlanFilters.stated(other, used)).min().orElse(Long.MIN_VALUE),
-                startOf(Stream.concat(join.above(), other.steps())));
+                startOf(Stream.concat(
+                        join.above().filter(step -> Latest.of(step).noneMatch(Latest::goesBack)), other.steps())));
         List<Box> own = List.of(Box.between(startOf(join.child(side).steps()), Box.ALL.until()));
         boolean onlyEnds = !join.node().has("condition")
                 && timeConditions(join, side)
@@ -56,6 +58,21 @@ final class Matches {
                                 own,
                                 at(seconds -> Math.max((double) start, seconds.getMin()), join, side)
                                         .orElse(UNCLEAR)));
+    }
+
+    /** Whether a later step gives a side's rows a start: it takes the latest, or is a frame or group that has one. */
+    private static boolean hasStart(Operator side, Operator join, List<Box> used) {
+        return Stream.concat(
+                        join.above()
+                                .flatMap(Latest::of)
+                                .filter(latest -> latest.start().isPresent())
+                                .map(Latest::order),
+                        join.above()
+                                .filter(step -> step.type().matches("WINDOW|AGGREGATE_AND_GROUP_BY")
+                                        && !Times.haveNoStart(used))
+                                .flatMap(Operator::reads))
+                .flatMap(Read::lineage)
+                .anyMatch(column -> column.input().isSame(side) && new PlanFilters(side).followsTime(column.term()));
     }
 
     /** What a side is asked for by one row of the other. Empty if its time was not noted. */
@@ -93,11 +110,11 @@ final class Matches {
                 .orElse(value);
     }
 
-    /** The latest start that the run found for some steps: a LIMIT of the latest rows, or a join to picked times. */
+    /** The latest start that the run found for some steps: that of their {@link Latest} rows, or of a join to picked times. */
     private static long startOf(Stream<Operator> steps) {
-        return steps.flatMapToLong(step -> step.type().equals("TOP_N") && Reaches.putsLatestFirst(step)
-                        ? Reaches.starts(Reaches.keptBy(step).orElse(List.of()))
-                        : LongStream.concat(pickedStarts(step, 0), pickedStarts(step, 1)))
+        return steps.flatMapToLong(step -> LongStream.concat(
+                        Latest.of(step).flatMapToLong(latest -> latest.start().stream()).min().stream(),
+                        LongStream.concat(pickedStarts(step, 0), pickedStarts(step, 1))))
                 .max()
                 .orElse(Box.ALL.from());
     }
@@ -119,7 +136,7 @@ final class Matches {
     /** Whether a step keeps the latest rows, and the run does not tell from when. */
     private static boolean keepsLatest(Operator step) {
         if (step.type().equals("TOP_N")) {
-            return Reaches.putsLatestFirst(step) && Reaches.keptBy(step).isEmpty();
+            return Latest.of(step).anyMatch(latest -> !latest.tellsTimes());
         }
         return (Ranks.areFilteredBy(step) || is(step.node(), "distinct_type", "DISTINCT_ON"))
                 && !isPickedInOrderOfValue(step);
@@ -143,14 +160,14 @@ final class Matches {
 
     /** The times that the run noted in a column. */
     static Optional<DoubleSummaryStatistics> secondsOf(Read time) {
-        return markOf(time).flatMap(time.input().evidence()::compared);
+        return markOf(time, Compared.MARK).flatMap(time.input().evidence()::compared);
     }
 
-    private static Optional<Integer> markOf(Read time) {
-        if (time.term().has(Compared.MARK)) {
-            return Optional.of(time.term().path(Compared.MARK).asInt());
+    static Optional<Integer> markOf(Read time, String field) {
+        if (time.term().has(field)) {
+            return Optional.of(time.term().path(field).asInt());
         }
-        return sameValue(time, "first").flatMap(Matches::markOf);
+        return sameValue(time, "first").flatMap(source -> markOf(source, field));
     }
 
     /** The term that a column, or a subquery's one value, is taken from as it is, or by one of these calls. */
@@ -172,15 +189,15 @@ final class Matches {
     }
 
     /** Rows that their values pick, such as alarms, have times of their own. Those of some keys or labels have all that are retained. */
-    private static boolean isPickedByValue(Operator rows) {
+    private static boolean isPickedByValue(Operator rows, boolean byPresence) {
         return rows.steps().anyMatch(step -> {
             if (step.type().equals("DELIM_GET")) {
                 return step.outerColumn(0)
-                        .filter(outer -> isPickedByValue(outer.input()))
+                        .filter(outer -> isPickedByValue(outer.input(), byPresence))
                         .isPresent();
             }
             List<JsonNode> present = step.terms()
-                    .filter(term -> is(term, "type", "OPERATOR_IS_NOT_NULL"))
+                    .filter(term -> !byPresence && is(term, "type", "OPERATOR_IS_NOT_NULL"))
                     .toList();
             return isPickedInOrderOfValue(step)
                     || ((step.isJoin() || step.type().matches("FILTER|TOP_N"))
@@ -190,6 +207,33 @@ final class Matches {
                                     .flatMap(Read::lineage)
                                     .anyMatch(Matches::isValue));
         });
+    }
+
+    /** Whether a side's rows begin after those of its task. If not, IS NOT NULL has picked no times. */
+    private static boolean startsLate(Operator join, int side) {
+        return comparedTimes(join, side).stream()
+                .anyMatch(time -> secondsOf(time).stream()
+                        .anyMatch(seconds -> definitionOf(time, "first")
+                                .input()
+                                .steps()
+                                .filter(Operator::isScan)
+                                .flatMapToLong(scan -> join.tasks().oldest().apply(scan.task()).stream())
+                                .anyMatch(oldest -> seconds.getMin() > (double) oldest)));
+    }
+
+    /** Whether one side's values alone can pass an OR that a join's rows are put to. */
+    private static boolean isPickedWithin(Operator join, Operator side) {
+        return Stream.concat(
+                        Stream.of(join), join.above().filter(step -> step.type().equals("FILTER")))
+                .flatMap(step -> step.terms()
+                        .filter(term -> is(term, "type", "CONJUNCTION_OR"))
+                        .flatMap(either -> either.path("children").valueStream())
+                        .map(arm -> new Read(arm, step.inputOf(arm))
+                                .lineage()
+                                .filter(Matches::isValue)
+                                .toList()))
+                .anyMatch(values -> !values.isEmpty()
+                        && values.stream().allMatch(value -> side.steps().anyMatch(value.input()::isSame)));
     }
 
     static boolean isValue(Read column) {

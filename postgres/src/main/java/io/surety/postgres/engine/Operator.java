@@ -20,13 +20,21 @@ import tools.jackson.databind.node.ObjectNode;
 record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence evidence) {
     /**
      * @param newest by task, the window_end of its newest result that has rows
+     * @param oldest by task, that of the first rows that a scan with no start has read
      * @param key by task, the cells of its key
      */
-    record Tasks(Function<String, OptionalLong> newest, Function<String, List<Integer>> key) {}
+    record Tasks(
+            Function<String, OptionalLong> newest,
+            Function<String, OptionalLong> oldest,
+            Function<String, List<Integer>> key) {}
 
     /** For a look at a plan's shape and types alone. */
     Operator(JsonNode plan) {
-        this(plan, null, new Tasks(_ -> OptionalLong.empty(), _ -> List.of()), Evidence.NONE);
+        this(
+                plan,
+                null,
+                new Tasks(_ -> OptionalLong.empty(), _ -> OptionalLong.empty(), _ -> List.of()),
+                Evidence.NONE);
     }
 
     String type() {

@@ -74,9 +74,9 @@ record PlanFilters(Operator input) {
                 case "FILTER" -> filters.filtered(terms, used);
                 case "PROJECTION" -> used;
                 // Others need all rows, and yet the range that is asked of them must be retained.
-                case "WINDOW" -> asking(used, Reaches.ofFrames(step, used), Groups.askedBy(step));
+                case "WINDOW" -> framed(step, Latest.askedBy(step, used));
                 case "AGGREGATE_AND_GROUP_BY" -> filters.grouped(step, used);
-                case "TOP_N" -> asking(Reaches.ofFirst(step, used));
+                case "TOP_N", "ORDER_BY", "DISTINCT" -> asking(Latest.askedBy(step, used));
                 default -> step.isJoin() ? filters.joined(step, side, used, matches) : asking(used);
             };
             visit(step.child(side), passing, matches, wanted);
@@ -90,6 +90,10 @@ record PlanFilters(Operator input) {
 
     private static List<Box> asking(List<Box> some, List<Box> more, List<Box> others) {
         return asking(Box.either(some, Box.either(more, others)));
+    }
+
+    private static List<Box> framed(Operator step, List<Box> used) {
+        return asking(used, Reaches.ofFrames(step, used), Groups.askedBy(step));
     }
 
     private List<Box> grouped(Operator step, List<Box> used) {

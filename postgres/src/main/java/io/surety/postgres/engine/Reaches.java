@@ -4,9 +4,10 @@ import static io.surety.postgres.engine.PlanFilters.UNCLEAR;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
+import io.surety.postgres.engine.Operator.Read;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -16,8 +17,6 @@ import tools.jackson.databind.JsonNode;
  * go back to must be retained. With no start, the oldest rows have nothing before them, but the latest must.
  */
 final class Reaches {
-    private static final String EXTREMES = "first|min|max";
-
     private Reaches() {}
 
     static List<Box> ofFrames(Operator window, List<Box> used) {
@@ -25,65 +24,84 @@ final class Reaches {
         PlanFilters filters = new PlanFilters(input);
         List<Box> reached = new ArrayList<>();
         for (JsonNode call : window.node().path("expressions")) {
-            JsonNode order = call.at("/orders/0/expression");
             JsonNode keys = call.path("partitions");
-            String edge = Frames.earlierEdge(call);
-            boolean inTime = filters.followsTime(order);
+            List<Box> frame = ofFrame(call, input, used);
             boolean anew = keys.valueStream().anyMatch(filters::followsTime);
-            List<Box> frame = PlanFilters.ALL;
-            if (inTime && text(call, edge).matches("EXPR_\\w+_RANGE")) {
-                frame = back(order, call.path(edge + "_expr"), input, LongStream.concat(starts(used), newest(input)));
-            } else if (inTime && Frames.countsRows(call)) {
-                frame = Frames.isNeighbor(call) && Times.haveNoStart(used)
-                        ? List.of()
-                        : input.evidence().counted(call, starts(used).min());
-            } else if (inTime && Frames.readsNothingEarlier(call)) {
-                frame = List.of();
-            }
             reached.addAll(anew ? Box.both(frame, ofGroups(keys, input, used)) : frame);
         }
         return reached;
+    }
+
+    private static List<Box> ofFrame(JsonNode call, Operator input, List<Box> used) {
+        Frames.Order order = Frames.Order.of(call, input).orElse(null);
+        if (order == null) {
+            return PlanFilters.ALL;
+        }
+        Read time = new Read(call.path("orders").path(order.time()).path("expression"), input);
+        if (text(call, order.edge()).matches("EXPR_\\w+_RANGE")) {
+            JsonNode edge = call.path(order.edge() + "_expr");
+            return back(time.term(), edge, input, LongStream.concat(starts(used), newest(input)));
+        } else if (Frames.countsRows(call, order.edge())) {
+            return Times.haveNoStart(used) && (Frames.isNeighbor(call) || order.keys() > 0)
+                    ? List.of()
+                    : ofRows(
+                            call,
+                            Matches.definitionOf(time, "first|min|max"),
+                            starts(used).min());
+        } else if (order.keys() > 0 || !Frames.readsNothingEarlier(call, order.edge())) {
+            return PlanFilters.ALL;
+        }
+        return text(call, "type").matches(Ranks.TYPES) ? List.of() : ofPeers(time, used);
+    }
+
+    /** What a frame that counts rows goes back to, if it is used from some time on. */
+    private static List<Box> ofRows(JsonNode call, Read time, OptionalLong from) {
+        Evidence evidence = time.input().evidence();
+        if (from.isEmpty()) {
+            return evidence.frame(call).filter(Frames.Frame::wasEverWhole).isPresent() ? List.of() : UNCLEAR;
+        }
+        long second = from.getAsLong();
+        long value = isExact(time) || second == Box.UNCLEAR.from()
+                ? second
+                : evidence.values(formula -> Formula.at(second, formula.of(time.term(), time.input())))
+                        .getFirst()
+                        .from();
+        double edge = evidence.frame(call)
+                .map(frame -> frame.earliestEdge((double) value))
+                .orElse(Frames.CUT);
+        return edge == Frames.CUT ? UNCLEAR : Double.isFinite(edge) ? since(time, edge) : List.of();
+    }
+
+    /** The rows in which a term is what it is in those that are used. */
+    private static List<Box> ofPeers(Read term, List<Box> used) {
+        Read defined = Matches.definitionOf(term, "first");
+        return back(defined.term(), defined.term(), defined.input(), starts(used));
+    }
+
+    /** Whether it is a result's own time, and no bucket of them. */
+    static boolean isExact(Read term) {
+        Read defined = Matches.definitionOf(term, "first");
+        return new PlanFilters(defined.input())
+                .isTime(Times.Shifted.of(defined.term()).term());
+    }
+
+    /** The times at which a term is at least some seconds. One that other columns decide too gives no start. */
+    static List<Box> since(Read term, double second) {
+        JsonNode least = Plans.time(second, Plans.fullTypeOf(term.term()));
+        return starts(new PlanFilters(term.input())
+                        .passing(Formula.comparison("COMPARE_GREATERTHANOREQUALTO", term.term(), least)))
+                .filter(from -> from != Box.UNCLEAR.from())
+                .mapToObj(from -> Box.between(from, Box.ALL.until()))
+                .toList();
     }
 
     /** A row of a day's group needs all of that day. */
     static List<Box> ofGroups(JsonNode keys, Operator input, List<Box> used) {
         return keys.valueStream()
                 .filter(new PlanFilters(input)::followsTime)
-                .map(key -> back(key, key, input, starts(used)))
+                .map(key -> ofPeers(new Read(key, input), used))
                 .reduce(Box::both)
                 .orElse(List.of());
-    }
-
-    /** The times of the rows that a LIMIT keeps, if those are the latest. What adds them up needs as many as it asks for. */
-    static List<Box> ofFirst(Operator top, List<Box> used) {
-        Operator input = top.child(0);
-        long limit = top.node().path("limit").asLong(0);
-        boolean counted = limit > 1 && top.above().anyMatch(Reaches::addsUp);
-        boolean goesBack = input.steps()
-                .anyMatch(step -> (step.count("groups") > 0 && addsUp(step))
-                        || (step.type().equals("WINDOW")
-                                && step.node()
-                                        .path("expressions")
-                                        .valueStream()
-                                        .anyMatch(call -> limit == 1 || !Frames.isNeighbor(call))));
-        if (!putsLatestFirst(top) || !(counted || goesBack || !Times.haveNoStart(used))) {
-            return used;
-        } else if (!top.evidence().hasRun()) {
-            return UNCLEAR;
-        }
-        Optional<List<Box>> kept = keptBy(top);
-        if (kept.isEmpty()) {
-            return Box.either(
-                    used,
-                    newest(input)
-                            .filter(_ -> limit == 1)
-                            .mapToObj(time -> Box.between(time, time))
-                            .toList());
-        } else if (Times.haveNoStart(kept.get())) {
-            return counted ? Box.either(used, UNCLEAR) : used;
-        }
-        List<Box> since = List.of(Box.between(starts(kept.get()).min().orElseThrow(), Box.ALL.until()));
-        return Box.either(since, Box.both(used, since));
     }
 
     /** Whether it is an aggregate that needs more than each group's latest row. */
@@ -94,37 +112,6 @@ final class Reaches {
                         .valueStream()
                         .anyMatch(call -> !is(call, "name", "max")
                                 || !new PlanFilters(step.child(0)).isTime(call.at("/children/0")));
-    }
-
-    static boolean putsLatestFirst(Operator top) {
-        JsonNode order = top.node().at("/orders/0");
-        Operator.Read term = new Operator.Read(order.path("expression"), top.child(0));
-        Operator groups = Matches.definitionOf(term, "first").input();
-        return is(order, "type", "DESCENDING")
-                && (followsTime(term)
-                        || (followsTime(Matches.definitionOf(term, EXTREMES))
-                                && followsTime(new Operator.Read(groups.node().path("groups"), groups.child(0)))));
-    }
-
-    private static boolean followsTime(Operator.Read term) {
-        return new PlanFilters(term.input()).followsTime(term.term());
-    }
-
-    /** The times that a LIMIT of the latest rows kept, with no start if it kept all. Empty if the run does not tell. */
-    static Optional<List<Box>> keptBy(Operator top) {
-        Operator.Read order = new Operator.Read(top.node().at("/orders/0/expression"), top.child(0));
-        Operator.Read defined = Matches.definitionOf(order, EXTREMES);
-        return Matches.secondsOf(order)
-                .filter(_ -> Plans.typeOf(order.term()).matches(Picks.TYPES))
-                .map(kept -> kept.getCount() < top.node().path("limit").asLong(0)
-                        ? PlanFilters.ALL
-                        : new PlanFilters(defined.input())
-                                .passing(Formula.comparison(
-                                        "COMPARE_GREATERTHANOREQUALTO",
-                                        defined.term(),
-                                        Plans.time(kept.getMin(), Plans.fullTypeOf(order.term())))))
-                // An order that other columns decide too picks from all that is retained.
-                .map(times -> times.contains(Box.UNCLEAR) ? PlanFilters.ALL : times);
     }
 
     /** From the time at which a term is what an edge is at the first of some times. */
@@ -152,7 +139,7 @@ final class Reaches {
     }
 
     /** Of the tasks that a step reads, if any has rows. */
-    private static LongStream newest(Operator input) {
+    static LongStream newest(Operator input) {
         return tasks(input).stream().flatMapToLong(task -> input.tasks().newest().apply(task).stream()).max().stream();
     }
 

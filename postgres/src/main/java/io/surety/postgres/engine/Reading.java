@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one query reads. Each task ends for it at the result that was newest when it first looked. */
@@ -31,6 +32,7 @@ public final class Reading implements AutoCloseable {
 
     private final ResultSource source;
     private final Map<String, OptionalLong> withRows = new HashMap<>();
+    private final Map<String, Long> oldest = new HashMap<>();
     private final Map<String, Task> tasks = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
     private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
@@ -63,14 +65,26 @@ public final class Reading implements AutoCloseable {
                 task.newest() == ResultSource.NONE ? List.of() : List.of(new Slice(from, task.newest(), List.of())));
         OptionalLong last = OptionalLong.empty();
         for (byte[] piece = pieces.get(); piece.length > 0; piece = pieces.get()) {
-            for (String line : new String(piece, UTF_8).lines().toList()) {
-                Matcher time = WINDOW_END.matcher(line);
-                if (!line.endsWith("\"rows\":[]}") && time.find()) {
-                    last = OptionalLong.of(Long.parseLong(time.group(1)));
-                }
+            for (long time : timesWithRows(piece).toArray()) {
+                last = OptionalLong.of(time);
             }
         }
         return last;
+    }
+
+    private static LongStream timesWithRows(byte[] piece) {
+        return new String(piece, UTF_8)
+                .lines()
+                .filter(line -> !line.endsWith("\"rows\":[]}"))
+                .map(WINDOW_END::matcher)
+                .filter(Matcher::find)
+                .mapToLong(time -> Long.parseLong(time.group(1)));
+    }
+
+    /** The window_end of the first rows that every scan with no start has read. */
+    OptionalLong oldestRead(String task) {
+        Long time = oldest.get(task);
+        return time == null ? OptionalLong.empty() : OptionalLong.of(time);
     }
 
     /** The newest window_end of any task that it reads. */
@@ -97,7 +111,8 @@ public final class Reading implements AutoCloseable {
                 .min()
                 .orElse(Long.MAX_VALUE);
         try {
-            if (needed < task.newest()) {
+            // What was read may have expired since.
+            if (needed < oldestRead(table.name()).orElse(task.newest())) {
                 source.requireRetained(task, needed);
             }
             return Optional.empty();
@@ -118,11 +133,12 @@ public final class Reading implements AutoCloseable {
         Iterator<Slice> rest = wanted.iterator();
         return new Supplier<>() {
             private ResultSource.@Nullable Lines current;
+            private boolean awaitsOldest;
 
             @Override
             public byte[] get() {
                 while (current != null || rest.hasNext()) {
-                    ResultSource.Lines lines = current == null ? source.read(task, rest.next()) : current;
+                    ResultSource.Lines lines = current == null ? begin(rest.next()) : current;
                     current = lines;
                     open.add(lines);
                     if (open.size() > MAX_OPEN) {
@@ -131,6 +147,12 @@ public final class Reading implements AutoCloseable {
                     requireGoing();
                     byte[] piece = lines.next();
                     if (piece.length > 0) {
+                        if (awaitsOldest) {
+                            timesWithRows(piece).findFirst().ifPresent(time -> {
+                                awaitsOldest = false;
+                                oldest.merge(task.name(), time, Math::max);
+                            });
+                        }
                         return piece;
                     }
                     lines.close();
@@ -138,6 +160,11 @@ public final class Reading implements AutoCloseable {
                     current = null;
                 }
                 return new byte[0];
+            }
+
+            private ResultSource.Lines begin(Slice slice) {
+                awaitsOldest = slice.from() == Slice.OLDEST;
+                return source.read(task, slice);
             }
         };
     }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -31,6 +30,7 @@ final class Trials implements Evidence {
     private final Picks picks;
     private final Frames frames;
     private final Compared compared;
+    private final Kept kept;
     private final Reading reading;
     private final Map<JsonNode, List<Box>> known = new HashMap<>();
 
@@ -38,11 +38,12 @@ final class Trials implements Evidence {
         List<Box> of(String sql, Formula formula) throws SQLException;
     }
 
-    Trials(Sandbox sandbox, Picks picks, Frames frames, Compared compared, Reading reading) {
+    Trials(Sandbox sandbox, Picks picks, Frames frames, Compared compared, Kept kept, Reading reading) {
         this.sandbox = sandbox;
         this.picks = picks;
         this.frames = frames;
         this.compared = compared;
+        this.kept = kept;
         this.reading = reading;
     }
 
@@ -52,8 +53,13 @@ final class Trials implements Evidence {
     }
 
     @Override
-    public List<Box> counted(JsonNode call, OptionalLong from) {
-        return frames.wasCut(call, from) ? UNCLEAR : List.of();
+    public Optional<Frames.Frame> frame(JsonNode call) {
+        return frames.of(call);
+    }
+
+    @Override
+    public Optional<List<Kept.Rows>> kept(Latest step) {
+        return kept.by(step);
     }
 
     @Override

@@ -175,7 +175,10 @@ CREATE MACRO pg_noted(kind, given) AS
 
 -- For Compared.java and Frames.java.
 CREATE MACRO pg_compared(mark, given) AS CASE WHEN pg_note_compared(mark, pg_seconds(given)) THEN given ELSE given END;
-CREATE MACRO pg_framed(at_edge, site, given) AS
-  pg_note_frame(concat_ws(',', site, at_edge > 0), coalesce(pg_seconds(given), 'infinity'));
+CREATE MACRO pg_key(hashed) AS (hashed >> 2)::bigint + 1;
+CREATE MACRO pg_latest(mark, hashed, given) AS CASE
+  WHEN pg_note_latest(mark, hashed, coalesce(pg_seconds(given), if(given IS NULL, NULL, hash(given)::double))) THEN given ELSE given END;
+CREATE MACRO pg_frame_time(given) AS coalesce(pg_seconds(given), 'infinity');
+CREATE MACRO pg_framed(at_edge, site, given) AS pg_note_frame(site, pg_frame_time(given), coalesce(at_edge, '-infinity'::double));
 -- Only planned. Unlike pg_compared, it stays in the plan whatever the type.
 CREATE MACRO pg_numbered(mark, given) AS CASE WHEN pg_note_compared(mark, hash(given)::double) THEN given ELSE given END;
