@@ -21,3 +21,13 @@ Most gzipped pipes are `cat` or a download, and end at once. `ReadAhead` holds s
 **Cost.** A live gzipped pipe's first rows wait that long. One that is cut off within that time now saves nothing, as a cut file does.
 
 **Zeros at the end.** An independent test found that such a file loads nothing, and exits with 1. That stays: a crash leaves zeros in place of a file's last members, and their rows would be lost in silence. `gzip -dc` reads it.
+
+## A file on standard input
+
+**Found by** reading for what else could be checked. `surety ingest s < big.csv.gz` counted as a pipe, so one of over 64 MB was not. On three nodes, a changed digit was saved, and the sound copy then got `conflict`.
+
+**Fix.** If standard input is a regular file, `Inputs` inflates it to its end and goes back to where it stood. Its rows are otherwise read as a pipe's, as before.
+
+**Cost.** One more inflation. A gzip file that is still being written saves nothing, as when it is given by name.
+
+**Test.** `LoadingFilesTest.aDamagedGzipFileOnStandardInputSavesNoWrongValue` failed before.

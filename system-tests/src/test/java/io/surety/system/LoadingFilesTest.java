@@ -1,18 +1,27 @@
 package io.surety.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.surety.bench.Site;
 import io.surety.cli.local.ProcessCluster;
+import java.io.BufferedOutputStream;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.RandomAccessFile;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -144,6 +153,41 @@ class LoadingFilesTest {
                             .lines()
                             .skip(1))
                     .containsExactly((second + 1) + ",new,1,1,exact,0,1,");
+        }
+    }
+
+    /** It is too long to be read ahead, as a pipe is. */
+    @Test
+    void aDamagedGzipFileOnStandardInputSavesNoWrongValue() throws IOException, InterruptedException {
+        File file = dir.resolve("a.csv.gz").toFile();
+        GzipParameters stored = new GzipParameters();
+        stored.setCompressionLevel(Deflater.NO_COMPRESSION);
+        try (Writer out = new OutputStreamWriter(
+                new GzipCompressorOutputStream(new BufferedOutputStream(new FileOutputStream(file)), stored), UTF_8)) {
+            out.write("ts,meter,load,notes\n");
+            for (int meter = 0; meter < 70_000; meter++) {
+                out.write("1800000000,m" + meter + ",1," + "n".repeat(1000) + "\n");
+            }
+        }
+        try (Site site = RealCluster.start(dir);
+                RandomAccessFile bytes = new RandomAccessFile(file, "rw")) {
+            site.api().apply(MANIFEST, false);
+            site.api().advanceClock("s", 1_800_000_000_000L);
+            ProcessBuilder load = command(site, "ingest s").redirectInput(file).redirectErrorStream(true);
+            byte[] start = new byte[100];
+            bytes.readFully(start);
+            int firstLoad = new String(start, ISO_8859_1).indexOf("1,n");
+
+            bytes.seek(firstLoad);
+            bytes.write('9');
+            assertThat(load.start().waitFor()).isOne();
+            bytes.seek(firstLoad);
+            bytes.write('1');
+            assertThat(load.start().inputReader().readAllAsString()).contains(" 0 refused");
+            site.api().advanceClock("s", 1_800_003_610_000L);
+            assertThat(run(site, "results hourly --from 1800003600 --limit 1 --format csv")
+                            .lines())
+                    .endsWith("1800003600,70000.000,exact,0,1,");
         }
     }
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
@@ -118,8 +119,13 @@ public final class Inputs implements Closeable {
         return copy == null ? Files.size(Path.of(source.path())) : copy.size();
     }
 
-    /** A pipe may never end, so only one that does so soon is checked first. */
+    /** A pipe may never end, so only one that does so soon, or is really a file, is checked first. */
     private InputStream openPipe(Source source) throws IOException {
+        FileChannel file = source.redirectedFile();
+        if (file != null) {
+            checkRestOf(file);
+            return source.openRaw();
+        }
         BufferedInputStream raw = new BufferedInputStream(source.openRaw());
         if (!Source.isGzipped(raw)) {
             return raw;
@@ -130,6 +136,15 @@ public final class Inputs implements Closeable {
             var _ = inflatedBytes(whole);
         }
         return pipe;
+    }
+
+    private static void checkRestOf(FileChannel file) throws IOException {
+        long start = file.position();
+        BufferedInputStream rest = new BufferedInputStream(CloseShieldInputStream.wrap(Channels.newInputStream(file)));
+        if (Source.isGzipped(rest)) {
+            var _ = inflatedBytes(rest);
+        }
+        file.position(start);
     }
 
     private static long inflatedBytes(InputStream gzipped) throws IOException {

@@ -4,9 +4,11 @@ import io.surety.server.text.Gzip;
 import io.surety.server.text.TextReader;
 import java.io.BufferedInputStream;
 import java.io.Console;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.util.regex.Pattern;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
 
 /** A file to load, or {@code -} for standard input. */
 public record Source(String path) {
@@ -101,6 +104,14 @@ public record Source(String path) {
 
     InputStream openRaw() throws IOException {
         return isStandardInput() ? System.in : new FileInputStream(path);
+    }
+
+    /** Null unless it is standard input, and that is a file. They share one position, and close together. */
+    @Nullable
+    FileChannel redirectedFile() {
+        return isStandardInput() && Files.isRegularFile(Path.of("/dev/stdin"))
+                ? new FileInputStream(FileDescriptor.in).getChannel()
+                : null;
     }
 
     static InputStream inflated(InputStream raw) throws IOException {
