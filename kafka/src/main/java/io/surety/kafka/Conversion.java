@@ -10,6 +10,7 @@ import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -45,6 +46,7 @@ final class Conversion {
         } else if (own != null && form.stages().takesKeyFromValue()) {
             requireFit(
                     own,
+                    own.misfits(),
                     null,
                     stream.keyColumns().stream().map(stream.columns()::get).toList(),
                     form.stages(),
@@ -71,17 +73,35 @@ final class Conversion {
             return isObjectOverLines(text)
                     ? new RecordText(text.format(), JsonText.firstOnOneLine(text.bytes()))
                     : text;
-        } else if (!side.transformed()
+        }
+        // Another maker's converter may read JSON as JsonConverter does, or in a way of its own.
+        boolean known = side.parsing().kind() == Parsing.Kind.JSON;
+        OwnJson made = known ? null : OwnJson.of(text.bytes(), Parsing.PLAIN);
+        boolean onlyParsed =
+                known || (side.transformed() ? !(converted instanceof List) : made != null && own.isParsedAs(made));
+        if (onlyParsed
+                && !side.transformed()
                 && schema == null
                 && !own.hasSchema()
                 && !own.payload().isString()) {
             return new RecordText(TextReader.Format.NDJSON, own.hasMore() ? bytes : JsonText.firstOnOneLine(bytes));
-        } else if (own.hasMore()) {
+        } else if (onlyParsed && own.hasMore()) {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }
-        requireFit(own, text.bytes(), stream.columns(), stages, stream, trial);
+        requireFit(own, misfitsNotKeptIn(made, own), text.bytes(), stream.columns(), stages, stream, trial);
         return text;
+    }
+
+    /** Another maker's converter may keep a number that JsonConverter would cast. */
+    private static List<OwnJson.Value> misfitsNotKeptIn(@Nullable OwnJson made, OwnJson own) {
+        if (made == null || own.hasSchema()) {
+            return own.misfits();
+        }
+        Set<String> kept = made.values().stream().map(OwnJson.Value::sentText).collect(Collectors.toSet());
+        return own.misfits().stream()
+                .filter(misfit -> !kept.contains(misfit.sentText()))
+                .toList();
     }
 
     /** A reader of lines cannot look ahead, and takes an unindented object inside another for the next row. */
@@ -105,12 +125,12 @@ final class Conversion {
     /** A misfit in a field that the stream ignores does no harm. */
     private static void requireFit(
             OwnJson own,
+            List<OwnJson.Value> misfits,
             byte @Nullable [] result,
             List<Column> columns,
             Stages stages,
             StreamSchema stream,
             Trial trial) {
-        List<OwnJson.Value> misfits = own.misfits();
         if (misfits.isEmpty()) {
             return;
         }

@@ -1,8 +1,10 @@
 package io.surety.kafka;
 
 import io.surety.protocol.StreamSchema;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -12,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * Tells whether a value that equals its schema's default was sent. JsonConverter and Connect's transforms put the default
+ * Tells whether a value that may be its schema's default was sent. JsonConverter and Connect's transforms put the default
  * for a null unless told not to. So the record's own JSON decides.
  */
 final class Defaults {
@@ -21,11 +23,16 @@ final class Defaults {
     private final Rerun rerun;
     private @Nullable JsonPointer unsent;
     private boolean parsed;
+    private boolean reran;
     private @Nullable OwnJson own;
     private boolean lacksNothing;
     /** What the transforms make of it if its schema has none. */
     private @Nullable OwnJson withoutDefaults;
 
+    /** The names of its own fields that need their default, and of those that have a value. */
+    private final Set<String> defaulted = new HashSet<>();
+
+    private final Set<String> valued = new HashSet<>();
     private final Undefaulted undefaulted = new Undefaulted();
     private final Set<String> inDoubt = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -55,23 +62,55 @@ final class Defaults {
                 : schema != null && schema.isOptional() && value != null && value.equals(schema.defaultValue());
     }
 
-    /** For a field whose value equals its default. */
-    boolean wasSent(JsonPointer field, boolean optional) {
+    /** Whether a field's value must be taken for a null. */
+    boolean mayBeFilledIn(Object value, @Nullable Schema schema, Supplier<JsonPointer> field) {
+        if (schema != null && value.equals(schema.defaultValue())) {
+            return !wasSent(field.get(), schema.isOptional());
+        }
+        // A transform may have changed the default, or taken it out of the schema.
+        return stages.value().transformed()
+                && stages.value().parsing().mayHaveSchema()
+                && hadOnlyDefault(field)
+                && !wasSent(field.get(), true);
+    }
+
+    /** Whether the record's JSON has a default under the field's name, or an earlier name of it, and no value. */
+    private boolean hadOnlyDefault(Supplier<JsonPointer> field) {
+        parse();
+        if (defaulted.isEmpty()) {
+            return false;
+        }
+        Set<String> names = stages.sourcesOf(field.get().last().getMatchingProperty());
+        return defaulted.stream().anyMatch(names::contains) && valued.stream().noneMatch(names::contains);
+    }
+
+    private void parse() {
+        if (!parsed) {
+            parsed = true;
+            own = OwnJson.of(Originals.valueOf(record), stages.value().parsing());
+            if (own != null && own.hasSchema()) {
+                own.defaulted().forEach(place -> defaulted.add(place.field()));
+                own.values().stream()
+                        .filter(value -> OwnJson.isPresent(value.sent()))
+                        .forEach(value -> valued.add(value.place().field()));
+                // A transform may have moved or renamed a field, which matters only if some default was put in.
+                lacksNothing = defaulted.isEmpty();
+            }
+        }
+    }
+
+    private boolean wasSent(JsonPointer field, boolean optional) {
         byte[] bytes = Originals.valueOf(record);
         if (bytes == null || (stages.keepNulls() && !(stages.foreign() && optional && rerun.isPossible()))) {
             return true;
         }
-        if (!parsed) {
-            parsed = true;
-            own = OwnJson.of(bytes, stages.value().parsing());
-            // A transform may have moved or renamed the field, which matters only if some default was put in.
-            lacksNothing = own != null && own.hasSchema() && !own.needsDefault();
-            if (stages.keepNulls() && !lacksNothing) {
+        parse();
+        if (stages.keepNulls()) {
+            if (!reran && !lacksNothing) {
+                reran = true;
                 // Another maker's transform may ignore the setting.
                 withoutDefaults = new Trial(record, rerun).resultOf(bytes, undefaulted::of);
             }
-        }
-        if (stages.keepNulls()) {
             JsonNode again = withoutDefaults == null
                     ? MissingNode.getInstance()
                     : withoutDefaults.payload().at(field);

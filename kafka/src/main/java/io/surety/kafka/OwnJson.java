@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -45,6 +46,10 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
 
     /** A single value, and what the converter makes of it. */
     record Value(Place place, JsonNode sent, @Nullable Object made) {
+        String sentText() {
+            return sent.isString() ? sent.asString() : sent.toString();
+        }
+
         String madeText() {
             return made instanceof JsonNode node && node.isString() ? node.asString() : String.valueOf(made);
         }
@@ -121,7 +126,25 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
 
     /** Whether it lacks a value for which its schema has a default. */
     boolean needsDefault() {
-        return leaves().stream().anyMatch(leaf -> !isPresent(leaf.value) && leaf.schema.hasNonNull("default"));
+        return !defaulted().isEmpty();
+    }
+
+    /** Where it lacks those. */
+    List<Place> defaulted() {
+        return leaves().stream()
+                .filter(leaf -> !isPresent(leaf.value) && leaf.schema.hasNonNull("default"))
+                .map(Leaf::place)
+                .toList();
+    }
+
+    /** Whether the other has just the values that JsonConverter makes of it. */
+    boolean isParsedAs(OwnJson other) {
+        return tally().equals(other.tally());
+    }
+
+    private Map<List<Object>, Long> tally() {
+        return values().stream()
+                .collect(Collectors.groupingBy(value -> List.of(value.place, value.madeText()), Collectors.counting()));
     }
 
     /** Those that do not fit the type that the converter gives them. */

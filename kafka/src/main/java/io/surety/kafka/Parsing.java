@@ -29,6 +29,10 @@ record Parsing(Kind kind, boolean envelopes, JsonNode schema) {
         UNKNOWN
     }
 
+    boolean mayHaveSchema() {
+        return envelopes || !schema.isMissingNode();
+    }
+
     /** @param converter the name of its setting */
     static Parsing of(Map<String, String> settings, String converter) {
         String type = settings.getOrDefault(converter, "").strip();

@@ -53,6 +53,14 @@ record RecordText(TextReader.Format format, byte[] bytes) {
         return container == null ? null : container.valueSchema();
     }
 
+    /** A schema's default would pass for a value that was measured. */
+    private static @Nullable Object unlessFilledIn(
+            @Nullable Object value, @Nullable Schema schema, Supplier<JsonPointer> place, Defaults defaults) {
+        return value == null || defaults.mayBeFilledIn(value, schema, place)
+                ? null
+                : plain(value, schema, place, defaults);
+    }
+
     private static @Nullable Object plain(
             @Nullable Object value, @Nullable Schema schema, Supplier<JsonPointer> place, Defaults defaults) {
         return switch (value) {
@@ -61,11 +69,7 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                 for (Field field : struct.schema().fields()) {
                     Supplier<JsonPointer> inner = () -> place.get().appendProperty(field.name());
                     Object given = struct.getWithoutDefault(field.name());
-                    // A schema's default would pass for a value that was measured.
-                    boolean filledIn = given != null
-                            && given.equals(field.schema().defaultValue())
-                            && !defaults.wasSent(inner.get(), field.schema().isOptional());
-                    fields.put(field.name(), filledIn ? null : plain(given, field.schema(), inner, defaults));
+                    fields.put(field.name(), unlessFilledIn(given, field.schema(), inner, defaults));
                 }
                 yield fields;
             }
@@ -73,7 +77,7 @@ record RecordText(TextReader.Format format, byte[] bytes) {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
                 map.forEach((key, each) -> entries.put(
                         String.valueOf(key),
-                        plain(
+                        unlessFilledIn(
                                 each,
                                 schemaOfItems(schema),
                                 () -> place.get().appendProperty(String.valueOf(key)),

@@ -35,6 +35,7 @@ import org.apache.kafka.connect.transforms.ExtractField;
 import org.apache.kafka.connect.transforms.Flatten;
 import org.apache.kafka.connect.transforms.HoistField;
 import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.TimestampConverter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.apache.kafka.connect.transforms.ValueToKey;
 import org.junit.jupiter.api.Test;
@@ -470,6 +471,86 @@ class ConversionTest {
                     .as(own)
                     .containsExactly("a@1000=5");
         }
+    }
+
+    @Test
+    void whatAnotherMakersConverterMakesOfJsonCounts() {
+        assertThat(convertedTo(ROW, ROW.replace("5", "5000")).saved).containsExactly("a@1000=5000");
+        assertThat(convertedTo("{'data':" + ROW + "}", ROW).saved).containsExactly("a@1000=5");
+        String next = ROW.replace("'a'", "'b'");
+        assertThat(convertedTo(ROW + " " + next, "[" + ROW + "," + next + "]").saved)
+                .containsExactly("a@1000=5", "b@1000=5");
+        String sim = "89490200001234567890";
+        assertThat(convertedTo(ROW.replace("'a'", sim), ROW.replace("'a'", "'" + sim + "'")).saved)
+                .containsExactly(sim + "@1000=5");
+    }
+
+    @Test
+    void soDoesTheKeyThatItMakesForATombstone() {
+        SinkRecord record = Sink.record(
+                bytes("{'dev':'A'}"), null, new SchemaAndValue(null, Map.of("dev", "a")), SchemaAndValue.NULL, 2000);
+        assertThat(new Sink(TABLE, Map.of("key.converter", "com.example.Json")).put(record).saved)
+                .containsExactly("a@2000=deleted");
+    }
+
+    @Test
+    void oneThatOnlyParsesLosesNoLineAndWrapsNoNumber() {
+        assertThat(convertedTo(ROW + "\n" + ROW.replace("'a'", "'b'"), ROW).saved)
+                .containsExactly("a@1000=5", "b@1000=5");
+        String wrapped = ROW.replace("5", "18446744073709551621");
+        assertThat(convertedTo(wrapped, ROW).saved).isEmpty();
+    }
+
+    private static Sink convertedTo(String sent, String made) {
+        return new Sink(STREAM, Map.of("value.converter", "com.example.Json"))
+                .put(Sink.record(null, bytes(sent), SchemaAndValue.NULL, convert(Map.of(), "value", made), 0));
+    }
+
+    @Test
+    void aDefaultIsNotSavedThoughATransformTakesItOutOfTheSchema() {
+        Map<String, String> settings = json(
+                "transforms", "t",
+                "transforms.t.type", TimestampConverter.Value.class.getName(),
+                "transforms.t.field", "load",
+                "transforms.t.target.type", "unix");
+        assertThat(saved(settings, null, withDefaults("null", "7"))).isEmpty();
+        assertThat(saved(settings, null, withDefaults("7", "null"))).containsExactly("a@1000=7");
+    }
+
+    @Test
+    void norIsThatOfAMapsValues() {
+        String map =
+                "{'schema':{'type':'map','keys':{'type':'string'},'values':{'type':'int64','optional':true,'default':7}},"
+                        + "'payload':{'ts':1,'dev':2,'load':%s,'note':null}}";
+        assertThat(saved(json(), null, map.formatted("null"))).isEmpty();
+        assertThat(saved(json(), null, map.formatted("7"))).containsExactly("2@1000=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatAnotherMakersTransformHasChanged(boolean keepNulls) {
+        assertThat(scaledToLoad("load", withDefaults("null", "7"), keepNulls)).isEmpty();
+        assertThat(scaledToLoad("load", withDefaults("7", "null"), keepNulls)).containsExactly("a@1000=7000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the transform may have failed on an ignored null", withExceptions = AssertionError.class)
+    void norOneThatItHasRenamedToo() {
+        assertThat(scaledToLoad("note", withDefaults("1", "null"), true)).isEmpty();
+    }
+
+    private static List<String> scaledToLoad(String field, String sent, boolean keepNulls) {
+        Map<String, String> settings = toldToKeepNulls();
+        settings.put("value.converter." + Stages.NULLS_SETTING, String.valueOf(!keepNulls));
+        Function<SchemaAndValue, SinkRecord> scale = given -> {
+            Struct row = new Struct(given.schema())
+                    .put("ts", 1L)
+                    .put("dev", "a")
+                    .put("load", (Long) ((Struct) given.value()).get(field) * 1000);
+            return Sink.record(null, bytes(sent), SchemaAndValue.NULL, new SchemaAndValue(given.schema(), row), 0);
+        };
+        SchemaAndValue value = convert(settings, "value", sent);
+        return new Sink(STREAM, settings, (_, _, edit) -> scale.apply(edit.apply(value))).put(scale.apply(value)).saved;
     }
 
     @Test
