@@ -17,7 +17,7 @@
 
 None of these was built. Only the user knows what the table should hold, so the user declares it. The call takes a ticket, so that a copy which was held up cannot end the doubt from a later loss.
 
-**A restore is left as it was.** The first version gave restores the same doubt. But a restore's gap is promised to reach as far as a lost reading could lie, with the rest of the label about the new cluster's rows, and a checker written for 0.3.0 calls any longer gap needless. A doubt that is open in the backup does stay open.
+**A restore is left as it was.** The first version gave restores the same doubt. But a restore's gap is promised to reach as far as a lost reading could lie, with the rest of the label about the new cluster's rows, and a checker written for 0.3.0 calls any longer gap needless. A doubt that is open in the backup does stay open. A [second attempt](doubt-after-a-restore.md) ended the same way.
 
 **Tests.** `LaggingSurvivorTest`: the marked test passes, and others follow the gap's end through a reader, a later join, a restore and a salvage. `RandomRemovalsTest` no longer excuses the results between the removal and the tables' rewriting. It and `theClusterServesAgainWithTrueLabels` now confirm their tables, since they demand that the gap ends.
 
