@@ -180,7 +180,7 @@ public final class Restore {
                 .forEach(task -> decided.put(task.id(), control.decidedThrough(FeedId.results(task.id()))));
         long restored = Math.max(from + 1, StreamSchema.slideOf(nowMs));
         long reached = Math.max(restored, source.reachAt(nowMs));
-        return new Backups.Gap(stream.id(), from, reached, decided, restored);
+        return new Backups.Gap(stream.id(), from, reached, decided, restored, null, Backups.Doubt.of(source));
     }
 
     private void requireRoom(List<RestoreSteps.Offer> offers, Map<String, List<String>> holders) {
