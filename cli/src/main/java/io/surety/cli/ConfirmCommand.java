@@ -28,7 +28,8 @@ final class ConfirmCommand implements Callable<Integer> {
         status.streams().stream()
                 .filter(ClusterStatus.StreamStatus::inDoubt)
                 .forEach(table -> System.out.println("Table " + table.name()
-                        + " is in doubt, so its joins have a gap. Send its lost changes again, then run `surety confirm "
+                        + " is in doubt, so its joins have a gap. Send its lost changes again, deletions included,"
+                        + " then run `surety confirm "
                         + table.name() + "`."));
     }
 }

@@ -47,8 +47,9 @@ public final class ControlCalls {
      *
      * @param removedBefore how many had been removed when that was found safe. Null if they are banned already.
      * @param losing the groups that have lost the logs of a majority
+     * @param plannedAt the version of the state in which those were found
      */
-    public record Remove(List<String> nodes, @Nullable Integer removedBefore, List<String> losing) {}
+    public record Remove(List<String> nodes, @Nullable Integer removedBefore, List<String> losing, long plannedAt) {}
 
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}

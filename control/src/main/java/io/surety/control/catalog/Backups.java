@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
- * @param recovering the streams that have closed no later slide since, and whose logs may so have yet to be copied
+ * @param recovering the groups that have lost a replica to a removal, and whose logs may have yet to be copied
  */
 public record Backups(
         List<Pin> pins,
         List<Gap> gaps,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, Long> waived,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> recovering) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recovering) {
     public Backups {
         waived = Objects.requireNonNullElseGet(waived, TreeMap::new);
         recovering = Objects.requireNonNullElse(recovering, List.of());
@@ -193,27 +193,12 @@ public record Backups(
         ClusterMap map = draft.map();
         SortedMap<Long, Long> due = new TreeMap<>();
         map.startedStreams().forEach(stream -> due.put(stream.id(), draft.dueThrough(stream)));
-        List<Long> ingested = map.startedStreams().stream()
-                .filter(stream -> !stream.derived())
-                .map(StreamEntry::id)
-                .toList();
-        draft.put(map.backups().withRecovery(due, ingested));
+        draft.put(map.backups().withRecovery(due, map.backups().recovering));
     }
 
-    /** Takes a slide that all of a stream's partitions have closed, on enough disks. */
-    public static void noteRecovery(Draft draft, StreamEntry stream, long closed) {
+    static void setRecovering(Draft draft, List<String> groups) {
         Backups before = draft.map().backups();
-        if (before.recovering.contains(stream.id()) && closed > before.waivedThrough(stream.id())) {
-            List<Long> others =
-                    before.recovering.stream().filter(id -> id != stream.id()).toList();
-            draft.put(before.withRecovery(before.waived, others));
-        }
-    }
-
-    /** For when every part has all its copies again. A stream that is idle, or was deleted, closes no later slide. */
-    public static void endRecovery(Draft draft) {
-        Backups before = draft.map().backups();
-        draft.put(before.withRecovery(before.waived, List.of()));
+        draft.put(before.withRecovery(before.waived, groups));
     }
 
     public static void add(Draft draft, Gap gap) {
@@ -297,7 +282,7 @@ public record Backups(
         return new Backups(pins, newer.toList(), waived, recovering);
     }
 
-    private Backups withRecovery(SortedMap<Long, Long> newWaived, List<Long> newRecovering) {
+    private Backups withRecovery(SortedMap<Long, Long> newWaived, List<String> newRecovering) {
         return new Backups(pins, gaps, newWaived, newRecovering);
     }
 }

@@ -137,7 +137,7 @@ public record ClusterMap(
         return enrolments.stream()
                 .filter(enrolment -> enrolment.node().equals(node))
                 .findFirst()
-                .orElseGet(() -> new Enrolment(node, Token.NONE, Token.NONE, 0));
+                .orElseGet(() -> new Enrolment(node, Token.NONE, Token.NONE, 0, false));
     }
 
     public Optional<NodeAddress> node(String id) {

@@ -5,11 +5,12 @@ import io.surety.dataflow.feed.Mark;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.query.graph.Source;
 import io.surety.query.manifest.StreamDefinition;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a cluster goes on without slides that only removed nodes had, as changes to a {@link Draft}. */
@@ -110,38 +111,58 @@ public final class Mending {
     }
 
     /**
-     * The same for a node that joins on an empty directory after a removal, which took it for a holder of its logs. A stream
-     * that has closed a later slide since has had them all copied.
+     * Lists the other groups that these nodes have just left. Until one has recovered, a single disk may hold some of its log.
+     *
+     * @param plannedAt the version at which {@code losing} was found. An empty directory may have joined since.
      */
+    public static void beginRecovery(Draft draft, List<String> removed, List<String> losing, long plannedAt) {
+        ClusterMap map = draft.map();
+        Backups.setRecovering(
+                draft,
+                groupsOf(
+                        map,
+                        part -> !losing.contains(part.group())
+                                && (isRecovering(map, part)
+                                        || part.placement().hosts().stream().anyMatch(removed::contains))));
+        map.enrolments().stream()
+                .filter(enrolment -> enrolment.refilling() && enrolment.version() > plannedAt)
+                .forEach(enrolment -> labelEmptied(draft, enrolment.node()));
+    }
+
+    /** Strikes groups off that list, and with them any that no longer exist. */
+    public static void endRecovery(Draft draft, Predicate<Part> isOver) {
+        ClusterMap map = draft.map();
+        if (!map.backups().recovering().isEmpty()) {
+            Backups.setRecovering(draft, groupsOf(map, part -> isRecovering(map, part) && !isOver.test(part)));
+        }
+    }
+
+    /** Labels the listed groups whose loss is completed by a node that has just been enrolled as refilling. */
     public static void labelEmptied(Draft draft, String emptied) {
         ClusterMap map = draft.map();
-        List<String> groups = new ArrayList<>();
-        for (StreamEntry stream : map.startedStreams()) {
-            if (!map.backups().recovering().contains(stream.id())) {
-                continue;
-            }
-            for (PartitionEntry partition : stream.partitions()) {
-                if (losesMajority(map, partition.placement(), emptied)) {
-                    groups.add(stream.groupOf(partition.number()));
-                }
-            }
-        }
-        for (SideGroup sessions : map.sessions()) {
-            if (!map.backups().recovering().isEmpty() && losesMajority(map, sessions.placement(), emptied)) {
-                groups.add(sessions.name());
-            }
-        }
-        labelLostMajorities(draft, groups);
+        Predicate<Part> loses = part -> isRecovering(map, part) && losesMajority(map, part.placement(), emptied);
+        labelLostMajorities(draft, groupsOf(map, loses));
+        endRecovery(draft, loses);
+    }
+
+    private static boolean isRecovering(ClusterMap map, Part part) {
+        return map.backups().recovering().contains(part.group());
+    }
+
+    private static List<String> groupsOf(ClusterMap map, Predicate<Part> chosen) {
+        return Part.allOf(map).stream()
+                .filter(part -> part.started() && part.group() != null && chosen.test(part))
+                .map(part -> Objects.requireNonNull(part.group()))
+                .toList();
     }
 
     private static boolean losesMajority(ClusterMap map, Placement placement, String emptied) {
         List<String> replicas = placement.replicas();
-        long whole = map.enrolments().stream()
-                .filter(other ->
-                        replicas.contains(other.node()) && !other.node().equals(emptied))
-                .filter(other -> other.whole().equals(other.latest()))
+        long holders = replicas.stream()
+                .filter(node ->
+                        !map.removed().contains(node) && !map.enrolmentOf(node).refilling())
                 .count();
-        return replicas.contains(emptied) && 2 * whole < map.redundancy().voters();
+        return replicas.contains(emptied) && 2 * holders < map.redundancy().voters();
     }
 
     /**

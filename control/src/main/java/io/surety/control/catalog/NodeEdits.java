@@ -50,7 +50,8 @@ public final class NodeEdits {
     }
 
     /** Takes how many nodes had been removed when the groups were seen to outlive these, or null if it is too late to refuse. */
-    public static void remove(Draft draft, List<String> ids, @Nullable Integer removedBefore, List<String> losing) {
+    public static void remove(
+            Draft draft, List<String> ids, @Nullable Integer removedBefore, List<String> losing, long plannedAt) {
         ClusterMap map = draft.map();
         if (map.removed().containsAll(ids)) {
             return;
@@ -67,6 +68,7 @@ public final class NodeEdits {
         }
         Mending.labelLostMajorities(draft, losing);
         strikeOff(draft, ids);
+        Mending.beginRecovery(draft, ids, losing, plannedAt);
     }
 
     public static void strikeOff(Draft draft, List<String> ids) {

@@ -135,7 +135,8 @@ public final class Controller {
     }
 
     public CompletableFuture<Long> remove(ControlCalls.Remove order) {
-        return editMembers(draft -> NodeEdits.remove(draft, order.nodes(), order.removedBefore(), order.losing()));
+        return editMembers(draft ->
+                NodeEdits.remove(draft, order.nodes(), order.removedBefore(), order.losing(), order.plannedAt()));
     }
 
     public CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {

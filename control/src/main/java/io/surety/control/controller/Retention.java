@@ -7,6 +7,7 @@ import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.Mending;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -32,12 +33,7 @@ final class Retention {
     static void advance(Draft draft, Survey survey, ControlMachine machine, Recorder recorder) {
         Backups.releaseAbandoned(draft);
         ClusterMap map = draft.map();
-        if (!map.backups().recovering().isEmpty()
-                && survey.missingReplicas(map).isEmpty()
-                && survey.canLose(map, node -> !draft.unreachable().contains(node))
-                        == map.redundancy().survive()) {
-            Backups.endRecovery(draft);
-        }
+        Mending.endRecovery(draft, part -> survey.runsWithoutRemoved(part, map));
         for (StreamEntry stream : map.startedStreams()) {
             outputsBeside(map, stream)
                     .forEach(output ->
@@ -61,7 +57,6 @@ final class Retention {
             }
             long closed = survey.safeThrough(FeedId.blocks(stream.id(), 0), stream.partitions());
             draft.noteClosed(stream, closed);
-            Backups.noteRecovery(draft, stream, closed);
             // Even with no task, a partition that is down will want loans for the slides that it has yet to close.
             blocksFloor = Math.min(blocksFloor, Math.max(Long.MIN_VALUE + MARGIN_SLIDES, closed));
             blocksFloor = Math.min(blocksFloor, edges.after(FeedId.blocks(stream.id(), 0)));

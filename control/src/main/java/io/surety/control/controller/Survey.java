@@ -248,6 +248,17 @@ final class Survey {
                         .anyMatch(NodeLoad.Replica::ready));
     }
 
+    /** Whether a group has voted out every removed node, and more replicas than may be lost have caught up with that. */
+    boolean runsWithoutRemoved(Part part, ClusterMap current) {
+        long caughtUp = part.placement().replicas().stream()
+                .flatMap(node -> Stream.ofNullable(loads.get(node)))
+                .flatMap(load -> Stream.ofNullable(load.replicas().get(part.name())))
+                .filter(replica -> replica.ready() && replica.voters().stream().noneMatch(map.removed()::contains))
+                .count();
+        return map.removed().equals(current.removed())
+                && caughtUp >= current.redundancy().safeCopies();
+    }
+
     /** Worked out once for each map, since every node's status asks for it. */
     List<String> missingReplicas(ClusterMap current) {
         if (missingAtVersion != current.version()) {

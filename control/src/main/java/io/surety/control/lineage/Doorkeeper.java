@@ -40,17 +40,15 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
             return checked;
         }
         String node = request.node().id();
-        boolean emptied = directory.replacesAnother()
-                && !directory.hasJoined()
-                && !before.nodes().contains(request.node());
         NodeEdits.admit(draft, request.node(), whereNow);
-        if (emptied) {
+        // A removal may have given up the commit that listed it.
+        Lineage confirmed = directory.confirming(checked.listed());
+        Token whole = request.whole() ? offer : confirmed.lastConfirmed();
+        boolean refilling = !request.whole() && confirmed.isRefilling();
+        draft.put(new Enrolment(node, whole, offer, draft.version(), refilling));
+        if (refilling && !before.nodes().contains(request.node())) {
             Mending.labelEmptied(draft, node);
         }
-        // A removal may have given up the commit that listed it.
-        Token wasWhole = directory.confirming(checked.listed()).lastConfirmed();
-        Token whole = request.whole() ? offer : wasWhole;
-        draft.put(new Enrolment(node, whole, offer, draft.version()));
         boolean sawMore = Standing.of(directory, node, before) == Standing.SAW_MORE;
         Optional<Resumption> missed = Resumption.following(directory.seen().resumption(), before);
         return new Reply(

@@ -196,7 +196,9 @@ public record Findings(
         if (2 * lost.size() >= voters.size()) {
             return Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " held" + goesOn);
         }
-        List<String> doubted = left.stream()
+        List<String> holders =
+                left.stream().filter(node -> !lost.contains(node)).toList();
+        List<String> doubted = holders.stream()
                 .filter(node -> logOf(node, group).filter(LogSummary::doubted).isPresent())
                 .toList();
         String losesIf = title + " loses whatever only " + String.join(" and ", lost) + " still held, if ";
@@ -204,7 +206,7 @@ public record Findings(
             return Optional.of(
                     losesIf + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
         }
-        List<String> down = silent(left);
+        List<String> down = silent(holders);
         return 2 * (lost.size() + doubted.size() + down.size()) < voters.size()
                 ? Optional.empty()
                 : Optional.of(losesIf + String.join(" or ", down) + " returns on an empty or old directory");
@@ -214,9 +216,16 @@ public record Findings(
     private List<String> withoutLogs(List<String> voters, String group) {
         List<String> left = staying(voters);
         return voters.stream()
-                .filter(node -> !left.contains(node)
-                        || (witnesses.containsKey(node) && logOf(node, group).isEmpty()))
+                .filter(node -> !left.contains(node) || lacksLog(node, group))
                 .toList();
+    }
+
+    /** One that the map knows to be refilling has only the logs that it shows to be whole. Any other may just be down. */
+    private boolean lacksLog(String node, String group) {
+        Optional<LogSummary> log = logOf(node, group);
+        return map.enrolmentOf(node).refilling()
+                ? log.map(LogSummary::doubted).orElse(true)
+                : witnesses.containsKey(node) && log.isEmpty();
     }
 
     /** The map says where a group should be. Only its logs say who votes, and a removed node may still be a voter. */

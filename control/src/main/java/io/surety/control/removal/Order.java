@@ -4,6 +4,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Mending;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.WebhookEdits;
 import java.util.List;
@@ -25,7 +26,7 @@ public record Order(List<String> nodes, ControlState newest, List<String> emptie
 
     /** For a controller that did not need this order to be elected. */
     public ControlCalls.Remove asCall() {
-        return new ControlCalls.Remove(nodes, null, losing);
+        return new ControlCalls.Remove(nodes, null, losing, newest.version());
     }
 
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
@@ -33,6 +34,7 @@ public record Order(List<String> nodes, ControlState newest, List<String> emptie
         Draft draft = CarriedMap.draft(
                 logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), losing, nowMs);
         NodeEdits.strikeOff(draft, nodes);
+        Mending.beginRecovery(draft, nodes, losing, newest.version());
         draft.resume(random, true);
         WebhookEdits.renew(draft, draft.map().tasks());
         return draft.state().since(logged.version());

@@ -133,7 +133,8 @@ final class Removals {
         List<String> electors = planned.plan.electors();
         Order order = new Order(nodes, planned.state, findings.emptied(), planned.plan.losing());
         ControlCalls.Remove removal = electors.isEmpty()
-                ? new ControlCalls.Remove(nodes, findings.map().removed().size(), order.losing())
+                ? new ControlCalls.Remove(
+                        nodes, findings.map().removed().size(), order.losing(), planned.state.version())
                 : order.asCall();
         CompletableFuture<List<Boolean>> accepted = tell(electors, Recovery.ACCEPT, order);
         CompletableFuture<List<Boolean>> banned = Async.then(loop, accepted, _ -> tell(electors, Recovery.BAN, nodes));

@@ -1,0 +1,200 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.ClusterStatus.StreamStatus;
+import io.surety.api.MqttSessions.Answer;
+import io.surety.api.MqttSessions.Bind;
+import io.surety.api.MqttSessions.Caller;
+import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Open;
+import io.surety.api.MqttSessions.Opened;
+import io.surety.api.MqttSessions.Packet;
+import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Status;
+import io.surety.api.MqttSessions.Step;
+import io.surety.api.MqttSessions.Wish;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** n5 is lost and removed. Each other step happens to n4, and their order must not decide what is labelled. */
+class RemovalOrdersTest {
+    private static final String TERMS =
+            "{columns: {ts: TIMESTAMP, home: BIGINT, a: BIGINT}, key: [home], time: ts, lateness: 1s, partitions: %d}";
+
+    private final Grid grid = new Grid(1, 5);
+    private final SimulatedCluster cluster = grid.cluster;
+    private int groups;
+    private long connections;
+    private long lostAt;
+
+    static List<String> withItsDiskLost() {
+        return List.of(
+                "wipe start remove",
+                "wipe remove start",
+                "wipe start stop remove start",
+                "wipe start stop start remove",
+                "wipe start remove stop start",
+                "wipe remove start stop start",
+                "wipe start cut remove heal",
+                "wipe start stop wipe remove start",
+                "start stop remove wipe start");
+    }
+
+    @ParameterizedTest
+    @MethodSource("withItsDiskLost")
+    void whatBothHeldIsLabelledAndNothingElse(String steps) {
+        declareSpared();
+        declareShared();
+        List<Integer> shared = loseBoth();
+        follow(steps);
+
+        assertThat(hasGap("wide")).isTrue();
+        assertThat(hasGap("spared")).isFalse();
+        assertThat(inDoubt()).containsExactly("homes");
+        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+    }
+
+    @ParameterizedTest
+    @MethodSource("withItsDiskLost")
+    void sessionsBeginAnEraThoughNoStreamLostAnything(String steps) {
+        declareSpared();
+        List<Integer> shared = loseBoth();
+        follow(steps);
+
+        assertThat(hasGap("spared")).isFalse();
+        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+    }
+
+    /** Some of these join after the removal is planned, and before it is committed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20, 40, 80, 160, 320})
+    void soTheyDoIfTheEmptyNodeStartsDuringTheRemoval(int aheadMs) {
+        declareSpared();
+        List<Integer> shared = loseBoth();
+        cluster.machine(3).disk().wipe();
+        cluster.restart(3);
+        grid.simulation.runFor(aheadMs);
+        follow("remove");
+
+        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"start remove", "remove start", "start stop remove start", "start cut remove heal"})
+    void nothingIsLabelledIfItHadCaughtUpSinceItWasEmptied(String steps) {
+        declareSpared();
+        declareShared();
+        follow("stop wipe start");
+        loseBoth();
+        follow(steps);
+
+        assertNothingIsLabelled();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"start remove stop wipe start", "remove start stop wipe start"})
+    void norIfItsDiskIsLostOnceTheOthersHaveItsLogs(String steps) {
+        declareSpared();
+        declareShared();
+        loseBoth();
+        follow(steps);
+
+        assertNothingIsLabelled();
+    }
+
+    private void assertNothingIsLabelled() {
+        assertThat(hasGap("wide")).isFalse();
+        assertThat(inDoubt()).isEmpty();
+        assertThat(takingAMessageAsNew()).isEmpty();
+    }
+
+    /** Its one partition is on the control nodes. */
+    private void declareSpared() {
+        declareCounted("spared", 1);
+        groups = grid.simulation.await(cluster.gateway(0).sessions().groups(true));
+    }
+
+    private void declareShared() {
+        declareCounted("wide", 5);
+        grid.apply("tables: {homes: " + TERMS.formatted(5) + "}");
+    }
+
+    private void declareCounted(String stream, int partitions) {
+        grid.apply("streams: {" + stream + ": " + TERMS.formatted(partitions) + "}");
+        grid.apply("tasks: {of_" + stream + ": {sql: \"SELECT COUNT(*) AS a FROM HOP(TABLE " + stream
+                + ", DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' SECOND) GROUP BY window_end\","
+                + " contract: {ceiling: 6s}}}");
+    }
+
+    /** Returns the groups of sessions that were on both. */
+    private List<Integer> loseBoth() {
+        assertThat(takingAMessageAsNew()).hasSize(groups);
+        grid.run(5);
+        lostAt = grid.simulation.nowMs() / 1000;
+        cluster.machine(3).kill();
+        cluster.machine(4).kill();
+        grid.run(TwoLostNodes.REMOVAL_AFTER_SECONDS);
+        List<String> atRisk = grid.simulation.await(cluster.gateway(0).removeNodes(List.of("n5"), true));
+        List<Integer> shared = IntStream.range(0, groups)
+                .filter(group -> atRisk.stream().anyMatch(line -> line.startsWith("group " + group + " of the MQTT")))
+                .boxed()
+                .toList();
+        assertThat(shared).hasSizeBetween(1, groups - 1);
+        return shared;
+    }
+
+    private void follow(String steps) {
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "wipe" -> cluster.machine(3).disk().wipe();
+                case "start" -> cluster.restart(3);
+                case "stop" -> cluster.machine(3).kill();
+                case "cut" ->
+                    grid.simulation.network().isolate(cluster.machine(3).address());
+                case "heal" -> grid.simulation.network().healAll();
+                case "remove" -> grid.simulation.await(cluster.gateway(0).removeNode("n5"));
+                default -> throw new IllegalArgumentException(step);
+            }
+            grid.run(TwoLostNodes.REMOVAL_AFTER_SECONDS);
+        }
+    }
+
+    private boolean hasGap(String stream) {
+        return grid.results("of_" + stream, lostAt, grid.simulation.nowMs() / 1000).stream()
+                .anyMatch(result -> result.get("quality").has("gap"));
+    }
+
+    private List<String> inDoubt() {
+        return cluster.status(0).streams().stream()
+                .filter(StreamStatus::inDoubt)
+                .map(StreamStatus::name)
+                .toList();
+    }
+
+    /** Sends each group the same message every time, and never releases it. */
+    private List<Integer> takingAMessageAsNew() {
+        return IntStream.range(0, groups).filter(this::takesAsNew).boxed().toList();
+    }
+
+    private boolean takesAsNew(int group) {
+        Connection connection = new Connection(group, ++connections, 3_600_000);
+        long turn = ((Opened) take(group, new Open(connection, true))).turn();
+        Packet packet = new Packet(1, 1, 42, true);
+        Bind bind = new Bind(packet, new Wish(7, BitSet.valueOf(new long[] {1}), List.of(5), 0), false);
+        Reply reply = take(group, new InSession(new Caller(connection, turn, 1), bind));
+        take(group, new InSession(new Caller(connection, turn, 2), new Answer(packet, true, true)));
+        return !Status.SETTLED.equals(reply);
+    }
+
+    private Reply take(int group, Step step) {
+        return grid.simulation
+                .await(cluster.gateway(0).sessions().take(group, List.of(step)))
+                .getFirst();
+    }
+}
