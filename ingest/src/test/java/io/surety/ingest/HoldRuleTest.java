@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -98,6 +99,17 @@ class HoldRuleTest {
         }
         FleetRun run = play(trace);
         assertThat(run.stream.closedEverywhere() - run.firstSlide).isEqualTo(149);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 149", "2, 164"})
+    void oneLargeHomeIsAwaitedAmongKeysWithNoRhythmUnlessOthersHaveLeft(int left, long closed) {
+        FleetTrace trace = new FleetTrace(Kind.ON_CHANGE, 1_000, 170, 5);
+        for (int key = 0; key < 26; key++) {
+            trace.makeSteady(key, Math.min(key, 2), 0, key < left ? 60 : key < 2 ? 170 : 150);
+        }
+        FleetRun run = play(trace);
+        assertThat(run.stream.closedEverywhere() - run.firstSlide).isEqualTo(closed);
     }
 
     @Test

@@ -49,6 +49,10 @@ public final class ShortSeconds {
             return longest >= 2 * shortest;
         }
 
+        boolean isSure() {
+            return isProven() && longest <= 3 * shortest;
+        }
+
         boolean hasLeft(Question asked) {
             return rhythm && asked.since - last > tolerated() && asked.since - last < 300;
         }
@@ -155,10 +159,11 @@ public final class ShortSeconds {
                 .count();
         double ofFleet = share(present, lost(asked, habits));
         if (!thin && !keepsRhythm(asked, habits)) {
-            List<Habit> sure = owing.stream()
-                    .filter(habit -> habit.isProven() && habit.longest <= 3 * habit.shortest)
-                    .toList();
-            long proven = sure.size() - mostOfOneHome(sure);
+            List<Habit> sure = owing.stream().filter(Habit::isSure).toList();
+            long left = habits.stream()
+                    .filter(habit -> habit.isSure() && habit.hasLeft(asked))
+                    .count();
+            long proven = sure.size() - (left >= 2 ? mostOfOneHome(sure) : 0);
             double share = share(reported, proven) * ofFleet;
             long steadyHomes = owing.stream()
                     .filter(habit -> habit.isProven() && !habit.skips())

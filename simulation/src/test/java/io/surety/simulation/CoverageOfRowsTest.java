@@ -8,6 +8,7 @@ import io.surety.protocol.Routing;
 import io.surety.reference.Reading;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,30 @@ class CoverageOfRowsTest {
                 .filteredOn(result -> result.get("window_end").asLong() >= joined)
                 .isNotEmpty()
                 .allMatch(result -> Math.abs(coverageOf(result) - 108.0 / 130) < 1e-9);
+    }
+
+    /** The task has been waiting, so each result is decided as soon as enough partitions have made it. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300, 450})
+    void aPartitionThatIsSlowAsAHoldEndsStillCountsItsSilentHomes(int stepMs) {
+        HashRange crowded = HashRange.ALL.part(2, 3);
+        fleet.start();
+        fleet.apply(3, """
+                  lax:
+                    sql: SELECT home, plug, SUM(load) AS total FROM $rows GROUP BY window_end, home, plug
+                    contract: {ceiling: 4s, fallback: {min_coverage: 0.26}}
+                """);
+        fleet.run(10);
+        fleet.silent = home -> home % 4 != 0 && crowded.contains(Routing.hashOf(home));
+        fleet.run(10);
+        fleet.silent = home -> home % 4 != 0;
+        fleet.run(10);
+        IntStream.range(0, 3).forEach(node -> fleet.cluster.machine(node).setTaskCostUs(stepMs * 1_000L));
+        endTheSilenceAfter(0);
+        IntStream.range(0, 3).forEach(node -> fleet.cluster.machine(node).setTaskCostUs(0));
+        fleet.run(10);
+
+        assertThat(partialResults("lax", ROWS)).isNotEmpty();
     }
 
     /** They leave in groups too small to be held for. */

@@ -18,17 +18,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the partitions what a result would cover if it went without the silent homes. Rows are written once, so that must be known
  * before the globals are decided.
- *
- * @param lastDecided the coverage of the result before
  */
-record EarlyTallies(
-        NodeServices services, Loop loop, long taskId, RowProgress rows, Supplier<ResultHeader.Coverage> lastDecided) {
+record EarlyTallies(NodeServices services, Loop loop, long taskId, RowProgress rows) {
     /**
      * Globals that can be decided, and the coverage that their result will have.
      */
@@ -43,8 +38,7 @@ record EarlyTallies(
                         owner,
                         patienceMs))
                 .toList();
-        ResultHeader.Coverage last = lastDecided.get();
-        return Async.map(loop, Async.all(loop, outcomes), all -> offerOf(proposal, owners, all, last));
+        return Async.map(loop, Async.all(loop, outcomes), all -> offerOf(proposal, owners, all));
     }
 
     /** Every replica is asked, since each then has its rows ready for the decision. */
@@ -58,10 +52,7 @@ record EarlyTallies(
     }
 
     private Optional<Offer> offerOf(
-            Proposal proposal,
-            List<PartitionEntry> owners,
-            List<Optional<Proposal.Outcome>> outcomes,
-            ResultHeader.Coverage last) {
+            Proposal proposal, List<PartitionEntry> owners, List<Optional<Proposal.Outcome>> outcomes) {
         if (outcomes.stream()
                 .allMatch(outcome -> outcome.filter(Proposal.Outcome::closed).isPresent())) {
             return Optional.of(new Offer(proposal.globals().encode(), 1));
@@ -94,7 +85,7 @@ record EarlyTallies(
                 }
                 continue;
             }
-            ResultHeader.Inherited known = lastKnown(owners.get(index), last);
+            ResultHeader.Inherited known = rows.lastKnown(number);
             if (known == null) {
                 return Optional.empty();
             }
@@ -125,16 +116,5 @@ record EarlyTallies(
     private static double shareOfRows(long keys, long allKeys, long rowsOfOthers) {
         long rows = Math.max(keys, Math.ceilDiv(Math.multiplyExact(keys, rowsOfOthers), Math.max(1, allKeys - keys)));
         return (double) rows / Math.max(1, rows + rowsOfOthers);
-    }
-
-    /** A partition reports only the rows that it shows, and the last header also counts its silent homes'. */
-    private ResultHeader.@Nullable Inherited lastKnown(PartitionEntry partition, ResultHeader.Coverage last) {
-        ResultHeader.Inherited reported = rows.lastKnown(partition.number());
-        ResultHeader.Inherited decided = last.legacyOf(reported == null ? partition.number() : reported.ancestor());
-        if (decided == null && partition.parent() != null && last.silent().rows() > 0) {
-            // At a child's first result, that header has them under its parent.
-            decided = last.legacyOf(partition.parent().number());
-        }
-        return reported == null || (decided != null && decided.rows() > reported.rows()) ? decided : reported;
     }
 }

@@ -17,6 +17,11 @@ final class RowCounts {
 
     private final NavigableMap<Long, Long> bySlide = new TreeMap<>();
 
+    /** Up to this slide, the partition may have left its silent homes' rows out of what it says. */
+    private long talliedThrough = Long.MIN_VALUE;
+
+    private long tallied;
+
     void note(long slide, long count) {
         if (bySlide.size() == MAX_KEPT) {
             bySlide.pollLastEntry();
@@ -24,15 +29,21 @@ final class RowCounts {
         bySlide.put(slide, count);
     }
 
+    /** Takes a result's own count, which includes silent homes, and holds up to a slide. */
+    void noteTally(long through, long count) {
+        talliedThrough = through;
+        tallied = count;
+    }
+
     long newest() {
-        return bySlide.isEmpty() ? UNKNOWN : bySlide.lastEntry().getValue();
+        return bySlide.isEmpty() ? UNKNOWN : withSilentHomes(bySlide.lastEntry());
     }
 
     /** At the last result up to a slide; unknown if the partition went past that one without a word. */
     long at(long slide, QueryPlan plan) {
         long result = plan.resultThrough(slide);
         Map.Entry<Long, Long> noted = bySlide.lowerEntry(plan.resultAfter(slide));
-        return noted != null && noted.getKey() >= result ? noted.getValue() : UNKNOWN;
+        return noted != null && noted.getKey() >= result ? withSilentHomes(noted) : UNKNOWN;
     }
 
     /** Keeps what holds at a slide, and all that is later. */
@@ -41,5 +52,12 @@ final class RowCounts {
         if (holding != null) {
             bySlide.headMap(holding).clear();
         }
+    }
+
+    private long withSilentHomes(Map.Entry<Long, Long> said) {
+        if (said.getKey() > talliedThrough) {
+            return said.getValue();
+        }
+        return tallied == UNKNOWN ? UNKNOWN : Math.max(tallied, said.getValue());
     }
 }

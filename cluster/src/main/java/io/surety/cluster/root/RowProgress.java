@@ -125,7 +125,10 @@ final class RowProgress {
     }
 
     /** Takes the row counts of the last decided result. */
-    void recall(long decided, ResultHeader.Coverage last) {
+    void recall(TaskEntry task, long decided, ResultHeader.Coverage last) {
+        if (!last.silent().partitions().isEmpty()) {
+            noteEarly(task, decided, last);
+        }
         List<Long> counts = last.rowCounts();
         for (Followed followed : partitions.values()) {
             int number = followed.entry.number();
@@ -143,6 +146,15 @@ final class RowProgress {
                 }
             }
         }
+    }
+
+    /** Takes the row counts of a result that goes without its silent homes. */
+    void noteEarly(TaskEntry task, long result, ResultHeader.Coverage coverage) {
+        List<Long> counts = coverage.rowCounts();
+        // One that has yet to take over is in no tally, and so goes by its parent's.
+        partitions.forEach((number, followed) -> followed.counts.noteTally(
+                task.resultAfter(result) - 1,
+                number < counts.size() && followed.entry.owns(result) ? counts.get(number) : UNKNOWN));
     }
 
     /** The slide up to which every partition has its rows; Long.MAX_VALUE for a task with no keyed operators. */

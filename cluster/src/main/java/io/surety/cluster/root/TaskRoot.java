@@ -76,7 +76,7 @@ final class TaskRoot {
         this.rows = new RowProgress(services, loop, task, this::advance);
         this.gather = new GatherProgress(services, loop, taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
-        rows.recall(resultsThrough(), lastCoverage(task));
+        rows.recall(task, resultsThrough(), lastCoverage(task));
         this.inputs = new InputLabels(control, task, resultsThrough(), () -> loop.schedule(RETRY_DELAY_MS, wake));
         this.labels = new RecentLabels(control.machine());
         ClusterClock clock = services.links().clock();
@@ -87,7 +87,7 @@ final class TaskRoot {
                 new Alarm(clock, loop, this::advance),
                 new Causes(taskId, services.links(), control, commits.interruptions()),
                 control.held(),
-                new EarlyTallies(services, loop, taskId, rows, () -> lastCoverage(task)));
+                new EarlyTallies(services, loop, taskId, rows));
     }
 
     long globalsThrough() {
@@ -204,6 +204,7 @@ final class TaskRoot {
             EarlyGlobals early = globals == null ? null : EarlyGlobals.decode(globals);
             if (early != null) {
                 Tally tally = Tally.decode(early.tally());
+                rows.noteEarly(task(), windowEnd, tally.coverage());
                 decideAlone(windowEnd, rows.hasAll(windowEnd, tally.coverage()) ? tally : null);
             }
             return early != null;

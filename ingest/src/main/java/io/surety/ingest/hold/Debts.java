@@ -179,7 +179,7 @@ public final class Debts {
             owing.set(gap.id);
             owingByHome.addTo(gap.home, 1);
             firm |= !gap.rhythm.skips();
-            if (gap.rhythm.isProven() && gap.rhythm.isTight()) {
+            if (gap.rhythm.isPastLuck()) {
                 provenByHome.addTo(gap.home, 1);
             }
             if (gap.rhythm.isProven() && !gap.rhythm.skips() && steadyHomes.size() < HoldRule.HOMES_PAST_CHANCE) {

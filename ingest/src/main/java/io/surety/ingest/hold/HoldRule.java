@@ -84,7 +84,7 @@ public final class HoldRule {
         // Among keys that report on change, a few keep a rhythm by luck. Unless the count bears them out, it takes
         // more.
         if (!fleet.keepsRhythm() && !roll.before().isUnusuallyLow(roll.readings())) {
-            long owing = keys.proven() - keys.provenOfOneHome();
+            long owing = keys.proven() - (fleet.provenLeft() > 1 ? keys.provenOfOneHome() : 0);
             double share = shareReported(roll, owing);
             double chance = 3 * Math.sqrt((1 - share) / (double) Math.max(1, keys.reported() + owing));
             return share + (keys.steadyHomes() < HOMES_PAST_CHANCE ? chance : 0) < below;

@@ -58,9 +58,9 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
         return seconds >= Math.min(PROOF_SECONDS, PROOF_GAPS * longest);
     }
 
-    /** Whether it has never left out more than two readings in a row. */
-    boolean isTight() {
-        return longest <= 3 * shortest;
+    /** Whether it is proven, and has never left out more than two readings in a row. */
+    boolean isPastLuck() {
+        return isProven() && longest <= 3 * shortest;
     }
 
     /** Whether it leaves readings out when nothing is wrong. */

@@ -95,6 +95,7 @@ public final class Rhythms {
         int kept = 0;
         int repeating = 0;
         int left = 0;
+        int provenLeft = 0;
         int present = 0;
         int step = (rhythms.length / CENSUS_IDS) | 1;
         for (int id = 0; id < rhythms.length; id += step) {
@@ -106,12 +107,13 @@ public final class Rhythms {
                 repeating += step * Integer.signum(rhythm.shortest());
                 if (rhythm.isKept() && slide - last > rhythm.tolerated() && slide - last < LATELY_SECONDS) {
                     left += step;
+                    provenLeft += rhythm.isPastLuck() ? step : 0;
                 } else if (rhythm.isSettled()) {
                     kept += step;
                 }
             }
         }
-        return new Roll.Fleet(keys, present, repeating, kept, left, repeats);
+        return new Roll.Fleet(keys, present, repeating, kept, left, provenLeft, repeats);
     }
 
     int idLimit() {

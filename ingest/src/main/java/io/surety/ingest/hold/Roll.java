@@ -25,9 +25,10 @@ public record Roll(
      * @param repeating the keys that have reported more than once
      * @param kept those of them that keep a rhythm
      * @param left those that kept one until lately, and are no longer waited for
+     * @param provenLeft those of them whose rhythms were tight, and cannot have been luck
      * @param repeats how often a key has reported again
      */
-    public record Fleet(long keys, long present, long repeating, long kept, long left, long repeats) {
+    public record Fleet(long keys, long present, long repeating, long kept, long left, long provenLeft, long repeats) {
         boolean keepsRhythm() {
             return 10 * kept >= 9 * Math.max(1, repeating);
         }
@@ -39,6 +40,7 @@ public record Roll(
                     repeating + other.repeating,
                     kept + other.kept,
                     left + other.left,
+                    provenLeft + other.provenLeft,
                     repeats + other.repeats);
         }
     }
@@ -82,7 +84,7 @@ public record Roll(
     /** Of a partition that has only later seconds. */
     public static Roll ofHeir(long nextFilled, long backlogAtMs) {
         return new Roll(
-                new Fleet(0, 0, 0, 0, 0, 0),
+                new Fleet(0, 0, 0, 0, 0, 0, 0),
                 Keys.settled(0, Loss.NONE),
                 0,
                 RecentCounts.NONE,
@@ -115,7 +117,7 @@ public record Roll(
                 .putVarint(fleet.present)
                 .putVarint(fleet.repeating)
                 .putVarint(fleet.kept);
-        out.putVarint(fleet.left).putVarint(fleet.repeats);
+        out.putVarint(fleet.left).putVarint(fleet.provenLeft).putVarint(fleet.repeats);
         out.putVarint(keys.reported)
                 .putVarint(keys.owing)
                 .putVarint(keys.mostOfOneHome)
@@ -131,7 +133,13 @@ public record Roll(
     static Roll read(ByteReader in) {
         return new Roll(
                 new Fleet(
-                        in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint()),
                 new Keys(
                         in.getVarint(),
                         in.getVarint(),

@@ -66,15 +66,18 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         return text.chars().filter(each -> each == wanted).count();
     }
 
+    /** One that gives every field comes before one that gives only an older sender's. */
     private static char separatorOfRow(String row, TextOptions options, RowBuilder rows) {
-        int fewest = Math.max(1, fieldsOfOldestSender(options.columns(), rows) - 1);
-        LongPredicate enough =
-                count -> count >= fewest && count < options.columns().size();
-        for (char other : OTHER_SEPARATORS) {
-            if (other != ' '
-                    && enough.test(count(row, other))
-                    && (!enough.test(count(row, ',')) || commasAreDecimal(row, other, options, rows))) {
-                return other;
+        int all = options.columns().size();
+        for (int fewest : new int[] {all, fieldsOfOldestSender(options.columns(), rows)}) {
+            LongPredicate enough = count -> count >= Math.max(1, fewest - 1) && count < all;
+            boolean atCommas = enough.test(count(row, ','));
+            for (char other : OTHER_SEPARATORS) {
+                if (other != ' '
+                        && enough.test(count(row, other))
+                        && (!atCommas || commasAreDecimal(row, other, options, rows))) {
+                    return other;
+                }
             }
         }
         return ',';

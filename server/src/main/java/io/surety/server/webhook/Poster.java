@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.ProxySelector;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -24,6 +25,7 @@ import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
@@ -33,6 +35,8 @@ import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.io.entity.InputStreamEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.ssl.SSLContexts;
+import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one webhook's requests, one at a time, on a connection that it keeps. */
 final class Poster implements AutoCloseable {
@@ -40,9 +44,13 @@ final class Poster implements AutoCloseable {
             .setConnectTimeout(10, TimeUnit.SECONDS)
             .setValidateAfterInactivity(0, TimeUnit.SECONDS)
             .build();
+    private static final ManagedHttpClientConnectionFactory FACTORY = ManagedHttpClientConnectionFactory.builder()
+            .incomingContentLengthStrategy(Poster::lengthOf)
+            .build();
 
     private final Receiver receiver;
     private final CloseableHttpClient http;
+    private @Nullable ManagedHttpClientConnection connection;
 
     Poster(Receiver receiver) throws Undelivered {
         this.receiver = receiver;
@@ -51,9 +59,7 @@ final class Poster implements AutoCloseable {
         this.http = HttpClients.custom()
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
                         .setDefaultConnectionConfig(CONNECTIONS)
-                        .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
-                                .incomingContentLengthStrategy(Poster::lengthOf)
-                                .build())
+                        .setConnectionFactory(this::connect)
                         .setTlsSocketStrategy(new DefaultClientTlsStrategy(tls))
                         .build())
                 .setProxySelector(ProxySelector.getDefault())
@@ -88,6 +94,7 @@ final class Poster implements AutoCloseable {
                 new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
         var _ = CompletableFuture.anyOf(late, dropped).thenRunAsync(request::cancel, Thread::startVirtualThread);
         try {
+            closeIfOutOfStep();
             int status = http.execute(request, ClassicHttpResponse::getCode);
             if (status / 100 != 2) {
                 throw new Undelivered("the receiver answered " + status
@@ -117,6 +124,25 @@ final class Poster implements AutoCloseable {
     @Override
     public void close() {
         http.close(CloseMode.IMMEDIATE);
+    }
+
+    private ManagedHttpClientConnection connect(@Nullable Socket socket) throws IOException {
+        connection = FACTORY.createConnection(socket);
+        return connection;
+    }
+
+    /** The rest of a body that was longer than its header said would hide the next reply. */
+    private void closeIfOutOfStep() {
+        if (connection != null && connection.isOpen()) {
+            try {
+                if (!connection.isDataAvailable(Timeout.ONE_MILLISECOND)) {
+                    return;
+                }
+            } catch (IOException _) {
+                // It is of no more use either way.
+            }
+            connection.close(CloseMode.IMMEDIATE);
+        }
     }
 
     /** The status is the answer. A body is read only so that its connection can be used again. */

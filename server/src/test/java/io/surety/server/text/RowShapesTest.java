@@ -129,6 +129,14 @@ class RowShapesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"1;Main St, 5;41,5;230", "1;5, Main St, Leeds;41.5;230", "1,a;b;c,41.5,230"})
+    void butASeparatorThatGivesEveryFieldComesFirst(String row) throws IOException {
+        manifest = STREAM.formatted(", volts: BIGINT NULL", "").replace("id: BIGINT", "id: VARCHAR");
+        columns = List.of("ts", "id", "load", "volts");
+        assertThat(read(CSV, row + "\n")).containsExactly("41500 230");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"2027-01-15T09:00:00Z", "2027-01-15", "15.01.2027 09:00", "1800003600"})
     void aTablesRowIsNotStampedBesideWhatMayBeItsTime(String time) throws IOException {
         manifest = manifest.replace("streams", "tables");

@@ -189,6 +189,7 @@ class SendersTest {
             strings = {
                 "Content-Length: 2\r\nContent-Length: 2",
                 "Content-Length: 2, 2",
+                "Content-Length: 1",
                 "Transfer-Encoding: identity\r\nContent-Length: 2",
                 "Transfer-Encoding: gzip, chunked"
             })
@@ -196,6 +197,7 @@ class SendersTest {
         try (ServerSocket plain = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             declare("{url: 'http://127.0.0.1:" + plain.getLocalPort() + "/'}");
             ScriptedNode node = run("CC", 0, Cursor.before(0));
+            plain.setSoTimeout(60_000);
             try (Socket first = plain.accept()) {
                 byte[] reply = ("HTTP/1.1 200 OK\r\n" + headers + "\r\n\r\nok").getBytes(StandardCharsets.UTF_8);
                 first.getOutputStream().write(reply);
