@@ -43,3 +43,12 @@
 **A wrong turn.** At first the row had no time until then. But a quoted text over several lines is compared with its own first line just before, and so was refused (`suchARowMayHaveTextOverTwoLines`).
 
 **Test.** `TableStampTest.soAreThoseWhoseTimeIsNow` failed before. The finder's script passes on three nodes.
+
+## Two pipes whose pauses do not count
+
+The same independent test changed one key three times, 3 s apart, and got two conflicts in each of these. Both are open, and no fix was tried.
+
+| pipe | cause | left to try | marked test |
+| --- | --- | --- | --- |
+| Gzipped, while it is [held for its checksum](gzip-is-checked-first.md) | `ReadAhead` lies below `Pipe`, and hides the pauses. | Keep each piece's time of arrival. | `TableStampTest.aGzippedPipesFirstRowsAreDatedWhenTheyCome` |
+| Into a table whose manual clock moves meanwhile | The clock is read once. | Ask after each pause, in a way that outlasts a node's loss. | `LoadingFilesTest.aPipesRowsFollowAManualClock` |

@@ -93,3 +93,14 @@ But the offset does not say what the producer meant. Take a tombstone at 2.5 s, 
 Bytes, timestamps, offsets and verdicts are the same in both. The other direction is no better: a row dated 3 s, and then a tombstone at 2.6 s, is a rounded time or a planned change. Withdrawing a planned change would lose an acknowledged row, and refusing it would refuse a documented use. What is missing is how exact the producer's times are, which only its user can declare.
 
 **Left to try**, as a feature: a table that is declared to go by the order of its partition. A split's child rebuilds its blocks from the table's rows, so it would have to be given the withdrawn ones too.
+
+## Can it at least be loud?
+
+A later reading looked for that alone. None of these was built.
+
+| option | why not |
+| --- | --- |
+| Refuse the change that would lose to the one before it | The task must remember that one. A replay that begins between the two saves the change that has a dead letter. And a row of history behind a tombstone is valid. |
+| Save it, and write a dead letter too | The finder's script would pass, with the table as wrong as before. A letter would no longer mean a refusal, and a delayed resend would get one. A restart between the two is still silent. |
+| Fail the task | One planned change or delayed resend would stop the feed. |
+| Cut a tombstone's time to the second, so that the row gets `conflict` | It needs no memory. But a row at 2.3 s would then outlast a tombstone at 2.5 s, for producers that follow the manual. |

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/loading-files.md, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -153,6 +154,26 @@ class LoadingFilesTest {
                             .lines()
                             .skip(1))
                     .containsExactly((second + 1) + ",new,1,1,exact,0,1,");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a manual clock is read only once", withExceptions = AssertionError.class)
+    void aPipesRowsFollowAManualClock() throws IOException, InterruptedException {
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply(JOINED, false);
+            site.api().advanceClock("owners", 1_800_000_000_000L);
+            Process load =
+                    command(site, "ingest owners").redirectErrorStream(true).start();
+            try (Writer pipe = load.outputWriter()) {
+                pipe.write("meter,owner,rate,notes\na,ann,2,\n");
+                // More than a pipe and its buffers hold, so the first row has then been read.
+                pipe.write("b,bo,2," + "n".repeat(900_000) + "\n");
+                pipe.flush();
+                site.api().advanceClock("owners", 1_800_000_004_000L);
+                pipe.write("a,al,2,\n");
+            }
+            assertThat(load.inputReader().readAllAsString()).doesNotContain("conflict");
         }
     }
 

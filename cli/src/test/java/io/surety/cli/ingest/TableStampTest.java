@@ -12,6 +12,7 @@ import io.surety.server.text.TextReader.Format;
 import io.surety.server.text.TextSeries;
 import io.surety.sql.ManifestCompiler;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -146,6 +147,20 @@ class TableStampTest {
     }
 
     @Test
+    @ExpectedToFail(value = "reading ahead for the checksum hides the pause", withExceptions = AssertionError.class)
+    void aGzippedPipesFirstRowsAreDatedWhenTheyCome() throws Exception {
+        List<byte[]> members = new ArrayList<>();
+        for (String piece : List.of("home,feeder\n1,a\n", "1,b\n")) {
+            ByteArrayOutputStream member = new ByteArrayOutputStream();
+            try (OutputStream out = new GZIPOutputStream(member)) {
+                out.write(piece.getBytes(UTF_8));
+            }
+            members.add(member.toByteArray());
+        }
+        assertThat(pipedTimes(TextOptions.DEFAULTS, 0, members)).containsExactly(1000L, 2000L);
+    }
+
+    @Test
     void aPipeWithNoPauseHasOneTime() throws Exception {
         assertThat(pipedTimes(0, "home,feeder\n" + "17,north\n".repeat(50_000)))
                 .hasSize(50_000)
@@ -162,13 +177,21 @@ class TableStampTest {
         return pipedTimes(TextOptions.DEFAULTS, leadMs, pieces);
     }
 
-    /** Each piece comes after a pause, at the next whole second. Taking rows takes a millisecond. */
     private List<Long> pipedTimes(TextOptions options, long leadMs, String... pieces)
             throws IOException, InterruptedException {
+        return pipedTimes(
+                options,
+                leadMs,
+                Arrays.stream(pieces).map(piece -> piece.getBytes(UTF_8)).toList());
+    }
+
+    /** Each piece comes after a pause, at the next whole second. Taking rows takes a millisecond. */
+    private List<Long> pipedTimes(TextOptions options, long leadMs, List<byte[]> pieces)
+            throws IOException, InterruptedException {
         List<InputStream> writes = new ArrayList<>();
-        for (String piece : pieces) {
+        for (byte[] piece : pieces) {
             long writtenMs = (writes.size() + 1) * 1000L;
-            writes.add(new ProxyInputStream(new ByteArrayInputStream(piece.getBytes(UTF_8))) {
+            writes.add(new ProxyInputStream(new ByteArrayInputStream(piece)) {
                 @Override
                 protected void beforeRead(int bytes) {
                     clockMs.accumulateAndGet(writtenMs, Math::max);
@@ -191,7 +214,7 @@ class TableStampTest {
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
         InputStream before = System.in;
         System.setIn(new SequenceInputStream(Collections.enumeration(writes)));
-        try (Inputs inputs = new Inputs(Duration.ZERO)) {
+        try (Inputs inputs = new Inputs(Duration.ofMinutes(1))) {
             inputs.read(0, new Source("-"), series, stamp("here", leadMs), load);
         } finally {
             System.setIn(before);
