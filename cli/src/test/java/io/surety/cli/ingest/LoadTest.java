@@ -180,7 +180,8 @@ class LoadTest {
             int savedThen = saved.size();
             Set<String> identitiesThen = Set.copyOf(identities);
             return () -> {
-                clock = clockThen.interrupted();
+                // A disk's snapshot keeps its seal.
+                clock = clockThen;
                 saved.subList(savedThen, saved.size()).clear();
                 identities.retainAll(identitiesThen);
             };

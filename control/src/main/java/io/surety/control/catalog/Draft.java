@@ -152,8 +152,9 @@ public final class Draft {
                 : listed);
         resumptions.add(new Resumption(token, base.version(), safe, byRemoval, lastDecided));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
-        interruptLoads();
-        if (!byRemoval) {
+        if (byRemoval) {
+            interruptLoads();
+        } else {
             // The whole cluster may have been stopped, and the first nodes to stop are not lost for that.
             attendance = attendance.withDown(Set.of(), clusterTimeMs);
             // Its partitions may have been put back to earlier copies, on purpose. What a removal waived stops none.
@@ -161,7 +162,7 @@ public final class Draft {
         }
     }
 
-    void interruptLoads() {
+    public void interruptLoads() {
         clocks.replaceAll((_, clock) -> clock.interrupted());
     }
 

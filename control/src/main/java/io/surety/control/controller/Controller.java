@@ -287,6 +287,7 @@ public final class Controller {
         if (isResumptionDue()) {
             draft.resume(links.peers().generation().value(), false);
             if (replica.mayHaveGoneBackToCopies()) {
+                draft.interruptLoads();
                 SideGroup.noteSessionsWentBack(draft, _ -> true);
             }
         }
