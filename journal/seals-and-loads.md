@@ -44,3 +44,17 @@ The same test could not resume a load after `surety restore`, since notes are fi
 
 Three nodes of 700 MB, six partitions, `lateness: 1d`, a started clock, 86,400 rows. The load was killed, and run again while a node was killed and the lateness cut to 5 s: 74,160 saved, 12,240 duplicates, none refused, and 24 exact results. A third run gave 86,400 duplicates.
 Three loads with `--keep-open` left 50,400 seconds of 604,800 rows open, and all 84 results were exact after one `close`.
+
+## Believing a killed load after a plain restart (J25)
+
+A node can now [tell a copied directory](../docs/backup.md#copied-directories) from its own. So an attempt (`24c7fd4a`) marked loads `interrupted` only on a copy, at a restore and at a removal. In the simulation, a restart of all nodes then left the load believed.
+
+But a disk's snapshot passes for the original. With the stream of `LoadTest` going back unmarked, as it then would, 21 rows were called duplicates where it held 20. That trades a loud stop for a silent loss, so it was not kept. It was not run on real processes.
+
+The two histories are a restart after the load's last rows, and a start on snapshots from between its last call and those rows. The notes, the control state and the seals are the same. Only the partitions differ, and they have forgotten those seconds by the time that the load asks.
+
+| not built | why |
+| --- | --- |
+| Record the position after every batch | It narrows the gap, and a kill can still fall in it. |
+| Keep the last rows in the notes, for the next load to send first | It would bring back rows that a restore was meant to undo. |
+| Have the next load ask whether they are saved, before it moves the clock | This would tell the two apart. It needs a new request, which judges rows and saves none. |
