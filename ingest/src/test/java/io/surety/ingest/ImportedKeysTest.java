@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 0.3.0 committed imports without counting their keys, so a log may hold any. */
 class ImportedKeysTest implements PartitionListener {
@@ -26,6 +27,7 @@ class ImportedKeysTest implements PartitionListener {
     private static final long FULL_AT = HashKeyTable.MAX_KEYS / ROWS;
 
     private final SingleMachine host = new SingleMachine(1);
+    private int version = Formats.VERSION;
 
     @Test
     void anImportPastTheSendersLimitIsTakenWhileThereAreIdsAndThenWaitsForSome() {
@@ -80,6 +82,29 @@ class ImportedKeysTest implements PartitionListener {
     }
 
     @Test
+    @ExpectedToFail(value = "the two have more keys than ids can number", withExceptions = AssertionError.class)
+    void aChildThatWasFilledWithoutLeasesStillImportsItsParentsLastSlide() {
+        PartitionMachine parent = machine(false);
+        PartitionMachine child = machine(true);
+        version = Formats.KEY_LEASES - 1;
+        var _ = run(parent, new Command.Fence(1));
+        var _ = run(child, new Command.Inherit(1));
+        int saved = send(parent, 1, 0) + send(parent, 1, 1);
+        for (int fleet = 10; fleet < 10 + FULL_AT; fleet++) {
+            saved += send(child, 2, fleet);
+        }
+        if (saved != HashKeyTable.MAX_KEYS + 2 * ROWS) {
+            throw new IllegalStateException("only " + saved + " keys were saved");
+        }
+
+        version = Formats.VERSION;
+        var _ = run(parent, new Command.Sync(), 6_500);
+        Extract last = Extract.of(parent.store(), HashRange.ALL, 0, 0, 1, Integer.MAX_VALUE);
+        var _ = run(child, new Command.Import(last), 6_500);
+        assertThat(child.store().closedThrough()).isEqualTo(1);
+    }
+
+    @Test
     void aLeaseCostsNeitherASiblingNorTheParentsOtherKeysAnything() {
         PartitionMachine parent = machine(false);
         HashRange lower = HashRange.ALL.part(0, 2);
@@ -102,7 +127,7 @@ class ImportedKeysTest implements PartitionListener {
     }
 
     /** Sends a reading of each key of a fleet, and returns how many are saved. */
-    private static int send(PartitionMachine machine, long slide, int fleet) {
+    private int send(PartitionMachine machine, long slide, int fleet) {
         ReadingBatch batch = batchOf(fleet);
         Arrays.fill(batch.longs(0), slide * 1000 - 1);
         Ruling.Judged ruling = (Ruling.Judged)
@@ -110,11 +135,11 @@ class ImportedKeysTest implements PartitionListener {
         return ROWS - ruling.rows().length;
     }
 
-    private static Object run(PartitionMachine machine, Command command) {
+    private Object run(PartitionMachine machine, Command command) {
         return run(machine, command, 5_000);
     }
 
-    private static Object run(PartitionMachine machine, Command command, long clockMs) {
+    private Object run(PartitionMachine machine, Command command, long clockMs) {
         return run(machine, command, clockMs, 0);
     }
 
@@ -140,15 +165,15 @@ class ImportedKeysTest implements PartitionListener {
         return batch;
     }
 
-    private static void importNewKeys(PartitionMachine machine, long slide, long floor) {
+    private void importNewKeys(PartitionMachine machine, long slide, long floor) {
         Command take = new Command.Import(
                 new Extract(slide - 1, 0, slide, false, List.of(batchOf(slide).encode())));
         var _ = run(machine, take, 86_400_000, floor);
     }
 
-    private static Object run(PartitionMachine machine, Command command, long clockMs, long floor) {
+    private Object run(PartitionMachine machine, Command command, long clockMs, long floor) {
         Entry entry = new Entry(
-                Formats.VERSION,
+                version,
                 List.of(),
                 false,
                 Room.MOST,
@@ -157,7 +182,10 @@ class ImportedKeysTest implements PartitionListener {
                 floor,
                 Long.MAX_VALUE,
                 List.of());
-        return ((PartitionMachine.Results) machine.apply(0, entry.encode(0)))
+        byte[] encoded = entry.encode(0);
+        // The last two versions lay these entries out alike.
+        encoded[0] = (byte) version;
+        return ((PartitionMachine.Results) machine.apply(0, encoded))
                 .byCommand()
                 .getFirst();
     }

@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.platform.HeapBudget;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,20 @@ class SmallReturnTest {
         TightCluster tight = new TightCluster(5, 1L << 30, 1);
         returnAfter(tight, 300_000, 36 << 20);
         assertCatchesUpOnceNeeded(tight);
+    }
+
+    @Test
+    void itLeavesRoomForTheRegionsThatItsArraysTake() {
+        assertLeavesRoomForRegions(new TightCluster(12, 1L << 30, 2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may take all that a leader could allow it", withExceptions = AssertionError.class)
+    void oneThatWasAlwaysSmallLeavesRoomForRegionsToo() {
+        TightCluster tight = new TightCluster(12, 1L << 30, 2);
+        returnAfter(tight, 0, 96 << 20);
+        tight.homes.run(60);
+        assertLeavesRoomForRegions(tight);
     }
 
     /** The last table's snapshot is of its peak, which was never on the heap together with the others' rows. */
@@ -206,6 +221,13 @@ class SmallReturnTest {
         tight.run(20);
         assertThat(tight.homes.cluster.status(2).reasons())
                 .anyMatch(reason -> reason.contains("to fit this node's heap"));
+    }
+
+    /** A real node's other objects take nine regions of 4 MiB, and growing arrays of this size take twice their charge. */
+    private static void assertLeavesRoomForRegions(TightCluster tight) {
+        returnAfter(tight, 900_000, 96 << 20);
+        assertThat(2 * tight.homes.cluster.gateway(2).heap().usedBytes(HeapBudget.Use.READINGS))
+                .isLessThan((96 - 9 * 4) << 20);
     }
 
     private static void assertCatchesUpOnceNeeded(TightCluster tight) {

@@ -46,11 +46,6 @@ public final class PartitionHeap {
     /** About how often the readings that a child imports are on one node's heap at once, from its parent to its log. */
     private static final int IMPORT_COPIES = 8;
 
-    /** A partition of this size has no array that takes a region to itself. */
-    private static final long SMALL_ARRAYS_BYTES = 8 << 20;
-
-    private static final long MOST_UNUSED_BYTES = 16 << 20;
-
     private static final long TICK_MS = 250;
 
     /** What readings held at their peak is forgotten by half in about three minutes. */
@@ -91,7 +86,7 @@ public final class PartitionHeap {
     private final EarlierHeap earlier;
     private final AtomicLong keyBytes = new AtomicLong();
 
-    /** What all partitions hold, {@link #withUnusedEnds}. */
+    /** What all partitions hold, with their {@link ArraySlack}. */
     private final AtomicLong spreadBytes = new AtomicLong();
 
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -155,7 +150,7 @@ public final class PartitionHeap {
         public void hold(Amount amount) {
             budget.charge(derived ? HeapBudget.Use.DERIVED : HeapBudget.Use.READINGS, amount.bytes - held.bytes);
             keyBytes.addAndGet(derived ? 0 : amount.keyBytes - held.keyBytes);
-            spreadBytes.addAndGet(withUnusedEnds(amount.bytes) - withUnusedEnds(held.bytes));
+            spreadBytes.addAndGet(ArraySlack.GROWING.addedTo(amount.bytes) - ownSpreadBytes());
             held = amount;
         }
 
@@ -164,6 +159,10 @@ public final class PartitionHeap {
          * allowed for the node's partitions. One that its group needs may go on: to what the heap can bear, if that has shrunk.
          */
         public long spareToCatchUp(boolean needed) {
+            return spareToCatchUp(needed, ArraySlack.GROWING);
+        }
+
+        private long spareToCatchUp(boolean needed, ArraySlack slack) {
             long promised = reservedBytes.get() - reserved.get();
             long readings = budget.usedBytes(HeapBudget.Use.READINGS);
             long derivedRows = budget.usedBytes(HeapBudget.Use.DERIVED);
@@ -177,23 +176,27 @@ public final class PartitionHeap {
                 // Stored snapshots may be of peaks that never met, and only a replica that goes on can shrink its own.
                 return needed ? Long.MAX_VALUE : Math.max(floorBytes() - own, allowed);
             }
-            long others = spreadBytes.get() - withUnusedEnds(own) + promised;
-            long borne = withoutUnusedEnds(budget.bearableBytes() - others) - own;
+            long others = spreadBytes.get() - ownSpreadBytes() + promised;
+            long borne = slack.takenFrom(budget.bearableBytes() - others) - own;
             return Math.max(floorBytes() - own, needed ? borne : Math.min(allowed, borne));
         }
 
         /** If it may catch up to so many bytes, keeps them from the others that are catching up. */
         public boolean reserve(long bytes, boolean needed) {
             // Replicas that are full together would otherwise each wait for the others to shrink.
-            boolean fits = bytes - held.bytes <= Math.max(0, spareToCatchUp(needed));
+            boolean fits = bytes - held.bytes <= Math.max(0, spareToCatchUp(needed, ArraySlack.SNAPSHOT));
             if (fits) {
-                setReserved(Math.max(reserved.get(), withUnusedEnds(bytes) - withUnusedEnds(held.bytes)));
+                setReserved(Math.max(reserved.get(), ArraySlack.SNAPSHOT.addedTo(bytes) - ArraySlack.SNAPSHOT.addedTo(held.bytes)));
             }
             return fits;
         }
 
         public void release() {
             setReserved(0);
+        }
+
+        private long ownSpreadBytes() {
+            return ArraySlack.GROWING.addedTo(held.bytes);
         }
 
         private void setReserved(long bytes) {
@@ -253,17 +256,6 @@ public final class PartitionHeap {
                     .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
                     .atLeast(spare.floorBytes);
         }
-    }
-
-    /** An array of over 2 MiB takes whole regions of 4 MiB, and a partition's keys are in a handful of arrays. */
-    private static long withUnusedEnds(long bytes) {
-        return bytes + Math.clamp(bytes - SMALL_ARRAYS_BYTES, 0, Math.min(bytes / 2, MOST_UNUSED_BYTES));
-    }
-
-    private static long withoutUnusedEnds(long bytes) {
-        return bytes <= SMALL_ARRAYS_BYTES
-                ? bytes
-                : Math.max((bytes + SMALL_ARRAYS_BYTES) / 2, Math.max(bytes / 3 * 2, bytes - MOST_UNUSED_BYTES));
     }
 
     /** What one partition's cached blocks may take now. */
