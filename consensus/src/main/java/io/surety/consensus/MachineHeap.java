@@ -19,6 +19,14 @@ public interface MachineHeap {
 
         @Override
         public void release() {}
+
+        @Override
+        public long heldBytes() {
+            return 0;
+        }
+
+        @Override
+        public void followsHeapOf(long leadersBytes) {}
     };
 
     /** How much it may still grow. Negative if it is full. */
@@ -29,4 +37,10 @@ public interface MachineHeap {
 
     /** The snapshot has been restored, or given up. */
     void release();
+
+    /** What the machine's state takes now. */
+    long heldBytes();
+
+    /** It is needed by a leader with so large a heap, which what it must take may have been sized for. */
+    void followsHeapOf(long leadersBytes);
 }

@@ -173,15 +173,7 @@ class ImportedKeysTest implements PartitionListener {
 
     private Object run(PartitionMachine machine, Command command, long clockMs, long floor) {
         Entry entry = new Entry(
-                version,
-                List.of(),
-                false,
-                Room.MOST,
-                List.of(command),
-                clockMs,
-                floor,
-                Long.MAX_VALUE,
-                List.of());
+                version, List.of(), false, Room.MOST, List.of(command), clockMs, floor, Long.MAX_VALUE, List.of());
         byte[] encoded = entry.encode(0);
         // The last two versions lay these entries out alike.
         encoded[0] = (byte) version;

@@ -42,11 +42,11 @@ class SmallReturnTest {
         assertThat(cluster.status(2).reasons()).isEmpty();
     }
 
-    /** Its keys take more than a leader would have been allowed, and less than the heap bears. */
+    /** Its keys are priced above what a leader would have been allowed, and below what the heap bears. */
     @Test
     void itPassesItsBudgetIfItsPartitionNeedsIt() {
         TightCluster tight = new TightCluster(5, 1L << 30, 4);
-        returnAfter(tight, 300_000, 36 << 20);
+        returnAfter(tight, 390_000, 36 << 20);
         assertCatchesUpOnceNeeded(tight);
     }
 
@@ -76,14 +76,7 @@ class SmallReturnTest {
     @Test
     void allServeAgainOnTheHeapThatTheyRanOn() {
         TightCluster tight = new TightCluster(11, 96 << 20, 1);
-        for (String table : List.of("more", "next", "old")) {
-            tight.apply("""
-                tables:
-                  %s: {columns: {ts: TIMESTAMP, id: BIGINT, maker: VARCHAR, note: VARCHAR}, key: [id],
-                    partitions: 1, time: ts, lateness: 1s, clock: manual}
-                """.formatted(table));
-            tight.advance(table, 0);
-        }
+        List.of("more", "next", "old").forEach(table -> addTable(tight, table));
         tight.advance("models", 0);
         int filled = 26;
         fill(tight, "old", filled);
@@ -92,22 +85,37 @@ class SmallReturnTest {
             tight.delete("old", filled - 1, -1 - key, 1);
         }
         tight.homes.run(20);
-        for (int second = filled; second < 2 * filled; second++) {
-            tight.advance("old", second);
-            tight.delete("old", second, (second - filled) * 1_000L, 1_000);
-            tight.homes.run(1);
-        }
-        for (int second = 7_200; second <= 12_000; second += 60) {
-            tight.advance("old", second);
-            tight.send("old", second, 0, 1);
-            tight.homes.run(1);
-        }
+        empty(tight, "old", filled);
         for (String table : List.of("models", "more", "next")) {
             assertThatThrownBy(() -> fill(tight, table, 100)).hasMessageContaining("as the heap allows");
         }
 
         tight.restartAll(96 << 20);
         tight.delete("old", 12_000, 1, 1);
+    }
+
+    @Test
+    void peaksThatNeverMetDoNotMeetAtARestart() {
+        TightCluster tight = new TightCluster(13, 96 << 20, 1);
+        SimulatedCluster cluster = tight.homes.cluster;
+        long peakBytes = 0;
+        for (String table : List.of("one", "two", "three")) {
+            addTable(tight, table);
+            fill(tight, table, 20);
+            peakBytes = Math.max(peakBytes, cluster.gateway(2).heap().usedBytes(HeapBudget.Use.READINGS));
+            empty(tight, table, 20);
+        }
+
+        for (int node = 0; node < 3; node++) {
+            cluster.machine(node).kill();
+            cluster.restart(node);
+        }
+        for (int step = 0; step < 1_000; step++) {
+            tight.homes.simulation.runFor(5);
+            assertThat(cluster.gateway(2).heap().usedBytes(HeapBudget.Use.READINGS))
+                    .isLessThan(peakBytes);
+        }
+        cluster.awaitServing();
     }
 
     @Test
@@ -122,7 +130,6 @@ class SmallReturnTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a heap that shrank bounds a needed replica", withExceptions = AssertionError.class)
     void oneThatWasAlwaysSmallStaysWithinItsHeapIfItsPartitionNeedsIt() {
         TightCluster tight = new TightCluster(5, 1L << 30, 1);
         returnSmallAfter(tight, 0);
@@ -132,6 +139,10 @@ class SmallReturnTest {
         tight.homes.cluster.machine(1).kill();
         tight.homes.run(10);
         assertThat(tight.homes.cluster.gateway(2).heap().usedBytes()).isLessThan(16 << 20);
+
+        tight.homes.cluster.restart(1);
+        tight.homes.run(10);
+        assertServesOnceKeysExpire(tight);
     }
 
     @Test
@@ -242,6 +253,28 @@ class SmallReturnTest {
         tight.advance("meters", 7_201);
         tight.homes.run(5);
         tight.send("meters", 7_201, 0, 10);
+    }
+
+    private static void addTable(TightCluster tight, String table) {
+        tight.apply("""
+            tables:
+              %s: {columns: {ts: TIMESTAMP, id: BIGINT, maker: VARCHAR, note: VARCHAR}, key: [id],
+                partitions: 1, time: ts, lateness: 1s, clock: manual}
+            """.formatted(table));
+        tight.advance(table, 0);
+    }
+
+    private static void empty(TightCluster tight, String table, int filled) {
+        for (int second = filled; second < 2 * filled; second++) {
+            tight.advance(table, second);
+            tight.delete(table, second, (second - filled) * 1_000L, 1_000);
+            tight.homes.run(1);
+        }
+        for (int second = 7_200; second <= 12_000; second += 60) {
+            tight.advance(table, second);
+            tight.send(table, second, 0, 1);
+            tight.homes.run(1);
+        }
     }
 
     private static void fill(TightCluster tight, String table, int seconds) {

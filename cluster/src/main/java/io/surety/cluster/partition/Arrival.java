@@ -67,6 +67,16 @@ final class Arrival implements MachineHeap {
         account.release();
     }
 
+    @Override
+    public long heldBytes() {
+        return account.held().bytes();
+    }
+
+    @Override
+    public void followsHeapOf(long leadersBytes) {
+        account.followsHeapOf(leadersBytes);
+    }
+
     /** Tasks make way, as they do for readings that are sent. */
     CompletableFuture<Boolean> mayTake(long bytes) {
         boolean waited = waiting;

@@ -131,6 +131,9 @@ public final class PartitionHeap {
         private final AtomicLong reserved = new AtomicLong();
         private volatile Amount held = Amount.NONE;
 
+        /** Whether it has had a leader whose partitions alone may take more than this node's whole budget. */
+        private volatile boolean outsized;
+
         /** A derived stream takes nothing from what senders are sure of, in heap or in keys. */
         public Account(boolean derived) {
             this.derived = derived;
@@ -156,7 +159,8 @@ public final class PartitionHeap {
 
         /**
          * How much a replica that is catching up may grow: to its floor, or to the most that any leader would have been
-         * allowed for the node's partitions. One that its group needs may go on: to what the heap can bear, if that has shrunk.
+         * allowed for the node's partitions. One that its group needs may go on: to what the heap can bear, if that has shrunk
+         * or is far smaller than its leader's.
          */
         public long spareToCatchUp(boolean needed) {
             return spareToCatchUp(needed, ArraySlack.GROWING);
@@ -172,13 +176,18 @@ public final class PartitionHeap {
                             budget.mostForIngest() - (derived ? derivedRows : readings),
                             budget.limitBytes() - readings - derivedRows);
             long own = held.bytes;
-            if (!earlier.wasLarger()) {
-                // Stored snapshots may be of peaks that never met, and only a replica that goes on can shrink its own.
-                return needed ? Long.MAX_VALUE : Math.max(floorBytes() - own, allowed);
-            }
             long others = spreadBytes.get() - ownSpreadBytes() + promised;
             long borne = slack.takenFrom(budget.bearableBytes() - others) - own;
-            return Math.max(floorBytes() - own, needed ? borne : Math.min(allowed, borne));
+            if (earlier.wasLarger()) {
+                return Math.max(floorBytes() - own, needed ? borne : Math.min(allowed, borne));
+            }
+            // What was sized for this heap must never wait for the estimate of what it bears.
+            long spare = Math.max(floorBytes() - own, allowed);
+            return needed ? Math.max(spare, outsized ? borne : Long.MAX_VALUE) : spare;
+        }
+
+        public void followsHeapOf(long leadersBytes) {
+            outsized = outsized || new HeapBudget(leadersBytes).mostForIngest() > budget.limitBytes();
         }
 
         /** If it may catch up to so many bytes, keeps them from the others that are catching up. */
@@ -186,7 +195,8 @@ public final class PartitionHeap {
             // Replicas that are full together would otherwise each wait for the others to shrink.
             boolean fits = bytes - held.bytes <= Math.max(0, spareToCatchUp(needed, ArraySlack.SNAPSHOT));
             if (fits) {
-                setReserved(Math.max(reserved.get(), ArraySlack.SNAPSHOT.addedTo(bytes) - ArraySlack.SNAPSHOT.addedTo(held.bytes)));
+                setReserved(Math.max(
+                        reserved.get(), ArraySlack.SNAPSHOT.addedTo(bytes) - ArraySlack.SNAPSHOT.addedTo(held.bytes)));
             }
             return fits;
         }

@@ -76,8 +76,12 @@ final class CatchUp {
         joinMark = -1;
     }
 
-    void setNeeded(boolean needed) {
-        this.needed = needed;
+    /** Takes the size of its leader's heap, or 0 if the group can do without it. */
+    void setNeededFor(long leadersHeapBytes) {
+        needed = leadersHeapBytes > 0;
+        if (needed) {
+            heap.followsHeapOf(leadersHeapBytes);
+        }
     }
 
     boolean waitsForHeap() {

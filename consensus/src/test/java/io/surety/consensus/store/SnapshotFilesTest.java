@@ -28,10 +28,11 @@ class SnapshotFilesTest {
         }
         simulation.runFor(1_000);
 
-        long heldBytes = new SnapshotFiles(platform).readAll().values().stream()
-                .flatMap(group -> Stream.ofNullable(group.snapshot()))
-                .mapToLong(snapshot -> snapshot.state().length)
-                .sum();
+        long heldBytes = new SnapshotFiles(platform)
+                .readAll().values().stream()
+                        .flatMap(group -> Stream.ofNullable(group.snapshot()))
+                        .mapToLong(snapshot -> snapshot.state().length)
+                        .sum();
         assertThat(heldBytes).isLessThan(platform.heapBytes());
     }
 }
