@@ -32,3 +32,26 @@ One run had nine untrained nodes of 400 MB on four cores of a shared machine. A 
 | `drift` takes 2.8 s at ten million plugs. | [Its rows take 2.6 s](ten-million-plugs.md) to make and show. |
 
 Not looked into: a low priority's long step, the late results beside a shared disk, and `fleet_now` with a short window.
+
+## Two of them, simulated
+
+**A close that waits a second.** A question was due in 900 ms, and put to three replicas in turn, as a branch's counts are.
+
+| the first replica | the second | the answer was late by |
+| --- | --- | --- |
+| is slow | answers | 0 ms |
+| refuses at once | is slow | 1 ms |
+| refuses after 850 ms | is slow | 850 ms |
+| is slow | is slow | 900 ms |
+
+So `Race` can cost that second, though nothing shows that it did in the large run. `RpcTest` has the last row, marked. It was not mended: asking a third combiner sooner brings back work that [once kept that fleet behind](the-national-fleet.md), and no such fleet could be measured.
+
+**Leaders that change with no fault.** Three nodes with one group were each paused once a second, just as results fell due, for a random time of at most 150 ms.
+
+| mean pause | elections in 600 s | without `LeaderWatch`'s spells |
+| --- | --- | --- |
+| none | 0 | 0 |
+| 10 ms | 17 | 0 |
+| 30 ms | 57 | 0 |
+
+At 10 ms that is one for each node in 106 s, or five a second on 500 nodes, where two or three were seen. So a short wait for a core is enough. Until it ends, a follower cannot tell it from a dead leader, which must be replaced within 100 ms. Nothing was changed, and no test is marked.

@@ -14,6 +14,6 @@ Now the child counts the keys that its own senders add while it imports (`KeyLea
 
 **Cost.** A burst of over 145,000 new keys at one child can get a 429 while a lease is on its way. A key that is new on both sides counts twice.
 
-**Not covered,** on paper: a child that 0.3.0 has already filled, and one that gets nearly all the keys of a parent which is itself past 4,000,000, or whose keys expire and are replaced during the split. Such a child waits as before.
+**Not covered,** on paper: a child that 0.3.0 has already filled, and one that gets nearly all the keys of a parent which is itself past 4,000,000, or whose keys expire and are replaced during the split. Such a child waits as before. `aChildThatWasFilledWithoutLeasesStillImportsItsParentsLastSlide` shows the first, and is marked. Its keys need ids of over 22 bits, or a second split before the first has ended. Neither was tried.
 
 **Tests.** `ImportedKeysTest` applies such entries as 0.3.0 committed. Three directories that the built 0.3.0 left halting started with the fix; the input task gave its newest result with all 20,000 rows, and the greedy task could be deleted.

@@ -28,7 +28,7 @@ Its collector's log showed 43 MB of arrays in 16 regions of 4 MiB: an array of o
 
 **Cost.** A partition that needs the small node, and does not fit it, stops until another node or more heap comes. Its keys cannot expire meanwhile. One just past the bound might have got by before.
 
-**Still open.** The finder's case of six partitions on 128 MB now waits. But its first, two partitions and 1.5 million keys on 96 MB, still ended the node, with 18 of its 24 regions held by large arrays. So half as much again is too little: an array just over 4 MiB takes twice its size. Counting double, or smaller regions for small heaps, should cure it. Neither was tried, and the first must not stop a full node that restarts on the same heap. No test shows this, since the simulation sees only charges.
+**Open then.** The finder's case of six partitions on 128 MB now waits. But its first, two partitions and 1.5 million keys on 96 MB, still ended the node, with 18 of its 24 regions held by large arrays. So half as much again is too little: an array just over 4 MiB takes twice its size. Counting double, or smaller regions for small heaps, should cure it. Neither was tried, and the first must not stop a full node that restarts on the same heap. No test shows this, since the simulation sees only charges.
 
 A node also reads all of its `raft` folder onto the heap when it starts. Keys take about a twentieth there, but a table's rows take half.
 
@@ -42,8 +42,38 @@ A node also reads all of its `raft` folder onto the heap when it starts. Keys ta
 
 **Tests.** `SmallReturnTest.allServeAgainOnTheHeapThatTheyRanOn` failed in the same words without the fix. Twelve emptied streams did not show the bug: those that fitted were loaded, shrank, and made room for the rest. It takes full partitions that open first. `aSecondStartOnTheSmallHeapWaitsToo` guards the record.
 
-**Cost, and still open.**
+**Cost, and open then.**
 
 - A node that was always far smaller than its peers again takes everything if a partition needs it. `oneThatWasAlwaysSmallStaysWithinItsHeapIfItsPartitionNeedsIt` passed before this change, and is marked. To cure it, a replica must know the heap that the leader's entries were sized for.
 - If all nodes come back with less heap, however little less, stale snapshots can still make them wait. The earlier heap ends that.
 - Going to four partitions had weakened `itPassesItsBudgetIfItsPartitionNeedsIt`: with one, a node of 36 MiB waits. `itPassesItsBudgetForOneLargePartitionToo` is that case, marked.
+
+## Regions, counted again
+
+**How it showed.** A real node went from 1 GB to 96 MB, with 1.5 million keys. With values of 48 bits it ran out of heap on two partitions, and on eight once it was needed. In the first case large arrays held 15 of its 24 regions, and other objects 9.
+
+**Cause.** Regions can double a partition of 5 to 16 MB. Also, its largest array is on the heap twice while it grows, which nothing counted.
+
+**Fix** (`ArraySlack`). What a partition holds now counts double from about 5 MiB, and from 16 MiB half as much again plus 8, up to 64 MiB more. A snapshot's price keeps the old surcharge, since it is already about 1.7 times what the keys take.
+
+**Regions of 1 MiB** also got through both cases, once each. They lost on paper: the same doubling then falls on partitions a quarter the size, in every running node with a small heap.
+
+**Tests.** `itLeavesRoomForTheRegionsThatItsArraysTake` failed without the fix. Both real cases now wait, as does one partition, in one run each. They still had 3 to 11 full collections, so the margin is thin.
+
+`itPassesItsBudgetIfItsPartitionNeedsIt` then failed, because its node caught up before it was needed. Its 300,000 keys take 12 MB of the 14 allowed, so it had waited only if it happened to be offered a snapshot. It now has 390,000, and the same assertions.
+
+**Cost.** A node whose heap has shrunk waits sooner. With 400,000 keys that test's node waits, where it used to get through.
+
+## A node that was always small
+
+**How it showed.** One of 128 MB, beside two of 2 GB, came back to 2.5 million keys. It waited, and ran out of heap 2 s after a peer was killed.
+
+**Fix.** The beat that calls a follower needed now gives the size of the leader's heap. If that leader's partitions alone may take more than the follower's whole budget, the follower stops at what its heap bears. It never stops below what a leader could have allowed it, or a full node could wait for ever after a plain restart.
+
+**Test.** `oneThatWasAlwaysSmallStaysWithinItsHeapIfItsPartitionNeedsIt` had been marked, and now goes on until the node serves. The real node waited at 59 MB, and caught up once it had more heap.
+
+**Still open.**
+
+- At about 100 MB, what a leader could have allowed is itself too much (`oneThatWasAlwaysSmallLeavesRoomForRegionsToo`).
+- On paper, a small node that is elected before any leader has needed it still applies all of its own log.
+- A start reads the whole `raft` folder (`SnapshotFilesTest`). The cure is to check each file as a stream and read its state once that fits, and likewise the log. It was not tried.

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RpcTest {
     @Test
@@ -106,6 +107,22 @@ class RpcTest {
 
         mesh.simulation.runFor(650);
         assertThat(answer.thenApply(Answer::value)).isCompletedWithValue("ready");
+    }
+
+    /** A reader of slides gives the time until the next is due as its patience. */
+    @Test
+    @ExpectedToFail(value = "each replica gets the first one's patience", withExceptions = AssertionError.class)
+    void aThirdReplicaIsAskedSoonAfterTheAnswerIsDue() {
+        Mesh mesh = new Mesh(1, 4);
+        for (int slow : List.of(1, 2)) {
+            mesh.node(slow).rpc().serve(Mesh.NAME, _ -> new CompletableFuture<>());
+        }
+        long untilDueMs = 900;
+
+        var answer = mesh.node(0).rpc().askInTurn(List.of("n1", "n2", "n3"), untilDueMs, Mesh.NAME, true);
+
+        mesh.simulation.runFor(untilDueMs + 300);
+        assertThat(answer.thenApply(Answer::value)).isCompletedWithValue("n3");
     }
 
     @Test
