@@ -581,6 +581,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [`results --until` in the past printed nothing](until-with-no-from.md)
 - [A replica with other spills called its readings lost](parted-replica-as-leader.md)
 - [What the later fixes cost](second-fixes-of-0.3.md)
+- [What the last fixes cost](third-fixes-of-0.3.md)
 - [A small outage was not held in a fleet's first minute](young-fleet-that-lost-a-second.md)
 - [The port's repairs broke series, decays and groups of newest rows](sql-repairs-that-broke-queries.md)
 - [A ticketed `close` acted twice](close-that-sealed-twice.md)
@@ -611,3 +612,18 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The sink converted a record again without its headers](sink-reran-without-headers.md)
 - [A node halted though no decision was lost](halt-after-a-forced-removal.md)
 - [More silent keys made a second less short](unproven-keys-hid-proven-ones.md)
+- [A clean start with a token took two of the map's places](clean-start-took-two-places.md)
+- [A clock's call was refused when it was repeated after going live](clock-call-after-going-live.md)
+- [As a hold ended, `coverage` forgot the silent homes](coverage-as-a-hold-ends.md)
+- [After a restore, a join goes on without its table's lost changes (open)](doubt-after-a-restore.md)
+- [The order of an operator's steps decided whether a loss was labelled](labels-in-every-order.md)
+- [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
+- [An odd leader acknowledged batches that only it applied](odd-leader-after-an-upgrade.md)
+- [One large home's outage was not held](one-large-home.md)
+- [Moving one directory doubled the messages in flight](one-moved-directory.md)
+- [After a clean stop, nodes ran out of heap at every start](peaks-that-never-met.md)
+- [A comma in a text hid the separator](separator-beside-an-appended-column.md)
+- [The sink threw away what another maker's converter made](sink-bypassed-converters.md)
+- [The sink saved a default that no longer looked like one](sink-saved-changed-defaults.md)
+- [The sink saved values that it had failed to check](sink-trials-ran-out.md)
+- [A reply that was longer than it said stalled a webhook](webhook-reply-too-long.md)
