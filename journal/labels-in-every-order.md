@@ -28,6 +28,14 @@ The simulation showed two more orders with the same cause: the emptied node is o
 
 **Cost.** A node may have refilled one group and not yet the others. If it is down or restarts just when a second replica of that group is removed, the group is labelled though it lost nothing.
 
+## A copy of a running directory
+
+The same test brought one machine back on a `cp -a` of its running directory, and got 80 for 100 with no `gap`. Such a copy has the current token, so it is not set aside. Its broken seal shows it, though. The node now says so as it joins, unless the copy holds that run's clean stop, and is enrolled as refilling. Four more cases of the test show it.
+
+Counting every doubted log as lost would be simpler, but gives a false gap whenever a node restarts while the lost one is down.
+
+**Left.** A snapshot below the file system keeps the seal. It has the bytes of a node that crashed at that moment and lost nothing, so it gets only the reply's warning. `soDoesASnapshotOfItsRunningDisk` is marked.
+
 ## The manual's "or else the whole table"
 
 The same test lost a deletion, loaded the whole table as the manual allowed, and confirmed it. The join kept the deleted home, with no `gap`. A load deletes no key that it leaves out, so the manual and the status now ask for the deletions in either case.

@@ -15,12 +15,16 @@ import io.surety.api.MqttSessions.Reply;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
+import io.surety.platform.sim.SimulatedDisk;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** n5 is lost and removed. Each other step happens to n4, and their order must not decide what is labelled. */
 class RemovalOrdersTest {
@@ -104,6 +108,48 @@ class RemovalOrdersTest {
         declareShared();
         loseBoth();
         follow(steps);
+
+        assertNothingIsLabelled();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"start remove", "remove start", "start stop start remove", "start stop remove start"})
+    void aCopyOfItsRunningDirectoryCountsAsALoss(String steps) {
+        returnToALiveCopy(cluster.machine(3).disk()::restore, steps);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is a restart after a crash in every byte", withExceptions = AssertionError.class)
+    void soDoesASnapshotOfItsRunningDisk() {
+        returnToALiveCopy(cluster.machine(3).disk()::rollBack, "start remove");
+    }
+
+    private void returnToALiveCopy(Consumer<SimulatedDisk.Copy> goBack, String steps) {
+        declareSpared();
+        declareShared();
+        grid.run(5);
+        SimulatedDisk.Copy copy = cluster.machine(3).disk().copy();
+        List<Integer> shared = loseBoth();
+        goBack.accept(copy);
+        follow(steps);
+
+        assertThat(hasGap("wide")).isTrue();
+        assertThat(hasGap("spared")).isFalse();
+        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+    }
+
+    @Test
+    void aMoveOfItsDirectoryAfterACleanStopDoesNot() {
+        declareSpared();
+        declareShared();
+        loseBoth();
+        follow("start");
+        grid.simulation.await(cluster.leave(3));
+        cluster.machine(3).kill();
+        grid.run(10);
+        SimulatedDisk disk = cluster.machine(3).disk();
+        disk.restore(disk.copy());
+        follow("start remove");
 
         assertNothingIsLabelled();
     }

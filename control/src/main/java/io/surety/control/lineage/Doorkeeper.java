@@ -44,7 +44,10 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
         // A removal may have given up the commit that listed it.
         Lineage confirmed = directory.confirming(checked.listed());
         Token whole = request.whole() ? offer : confirmed.lastConfirmed();
-        boolean refilling = !request.whole() && confirmed.isRefilling();
+        // A copy is sealed anew when it joins, so only the map remembers it at the next start.
+        Enrolment last = before.enrolmentOf(node);
+        boolean wasRefilling = last.refilling() && directory.includes(last.latest());
+        boolean refilling = !request.whole() && (confirmed.isRefilling() || request.liveCopy() || wasRefilling);
         draft.put(new Enrolment(node, whole, offer, draft.version(), refilling));
         if (refilling && !before.nodes().contains(request.node())) {
             Mending.labelEmptied(draft, node);
