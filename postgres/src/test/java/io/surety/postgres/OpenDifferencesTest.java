@@ -12,8 +12,8 @@ class OpenDifferencesTest extends Fixture {
             ceil(-0.5::float8) | -0
             '{"a": 1.50}'::json ->> 'a' | 1.50
             1e-1 + 2e-1 = 3e-1 | t
-            regexp_replace('abc', 'a|ab', 'x') | xc
-            v from (select 'a'::char(2) as v) a where v like 'a_' | a\s
+            regexp_replace('abc', 'a|ab+', 'x') | xc
+            v from (select 'a'::char(2) as v) a, (select 1) b where v like 'a_' | a\s
             """;
 
     @Test

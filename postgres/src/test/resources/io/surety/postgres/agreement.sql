@@ -355,3 +355,13 @@ select l.home, count(*) from loads l join (select 1.0 as home) k using (home) gr
 select extract(epoch from window_end) / 86400, sum(load) from loads group by 1 order by 1 desc limit 3
 select window_end + home * interval '1 ms', sum(load) from loads group by 1 order by 1 desc limit 3
 select case when load::real > 5 then 'hi' end, load::real between 1 and 2, count(*) from loads group by case when load::real > 5 then 'hi' end, load::real between 1 and 2 order by 1, 2
+-- The padding of char(n), and a pattern's longest word.
+select 'a'::char(3), name::char(8) as padded, length(name::char(8)) from loads where load = 1.01
+select 'a'::char(2) like 'a_', 'a'::char(2) not like 'a', 'a'::char(2) ilike 'A ', 'a'::char(2) ~ 'a$', 'a'::char(2) !~* 'A$', 'a' like 'a'::char(2)
+select v from (select 'a'::char(2) as v) a where v like 'a_'
+select b.v, v || '|', concat(v, '|') from (select v from (select 'a'::char(2) as v) a) b where v = 'a' order by v
+select name::char(8), count(*) from loads where name like '%1' group by name::char(8) order by name
+select name, count(*) from (select name::char(8) from loads) a where name = 'it''s 1' group by name order by name
+select distinct name::char(8) as n from loads order by n desc limit 2
+select regexp_replace('abc', 'a|ab', 'x'), regexp_replace('5 kWh 2 kW', 'kw|KWH', '', 'gi'), regexp_replace('homes', '^(home|homes)', '[\1]')
+select regexp_split_to_array('a--b-c', '-|--')::text, regexp_replace('abcd', '(a|ab)(c|bcd)', 'x'), regexp_replace('cab', '^a|ab', 'x')

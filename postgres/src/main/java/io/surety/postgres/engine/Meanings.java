@@ -3,11 +3,16 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
+import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,6 +25,10 @@ final class Meanings {
      */
     private static final String SERIES_START =
             "cast_to_type(it, struct_extract(row(it, null::timestamptz), if(typeof(it) = 'DATE' and typeof(a) = 'DATE', 2, 1)))";
+
+    /** Where more follows a choice, its longest word need not give the longest match. */
+    private static final Pattern CHOICE_OF_WORDS =
+            Pattern.compile("((?:\\^?\\((?:\\?:)?)?)([^\\\\^$.*+?(){}\\[\\]]*+)(\\)?)");
 
     private Meanings() {}
 
@@ -49,7 +58,26 @@ final class Meanings {
             }
             case "make_date/3", "make_timestamp/6" -> syntax.replace(arguments.path(0), "pg_year(it::bigint)");
             case "string_agg/2" -> syntax.replace(arguments.path(1), "coalesce(it, '')");
+            case "regexp_replace/3", "regexp_split_to_array/2", "regexp_split_to_table/2" ->
+                putLongestFirst(arguments.path(1), syntax);
+            case "regexp_replace/4" -> {
+                if (Plans.valueOf(arguments.path(3)).stringValue("?").matches("[cgimns]*")) {
+                    putLongestFirst(arguments.path(1), syntax);
+                }
+            }
             default -> {}
+        }
+    }
+
+    /** Of a pattern's alternatives PostgreSQL takes the longest, and DuckDB the first. */
+    private static void putLongestFirst(JsonNode pattern, Syntax syntax) throws SQLException {
+        Matcher choice =
+                CHOICE_OF_WORDS.matcher(Plans.valueOf(Plans.uncast(pattern)).stringValue(""));
+        if (choice.matches() && choice.group(2).contains("|")) {
+            String sorted = Stream.of(choice.group(2).split("\\|", -1))
+                    .sorted(Comparator.comparingInt(String::length).reversed())
+                    .collect(Collectors.joining("|", choice.group(1), choice.group(3)));
+            syntax.replace(Plans.uncast(pattern), Literals.quote(sorted));
         }
     }
 
