@@ -10,9 +10,11 @@ import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,7 @@ final class Conversion {
                 && !own.hasSchema()
                 && !own.payload().isString()) {
             return new RecordText(TextReader.Format.NDJSON, own.hasMore() ? bytes : JsonText.firstOnOneLine(bytes));
-        } else if (onlyParsed && own.hasMore()) {
+        } else if (own.hasMore() && (onlyParsed || converted instanceof Map || converted instanceof Struct)) {
             throw refusal("the converter reads only a record's first JSON value, and this has more: use"
                     + " ByteArrayConverter, or a record for each");
         }

@@ -501,6 +501,12 @@ class ConversionTest {
         assertThat(convertedTo(wrapped, ROW).saved).isEmpty();
     }
 
+    @Test
+    void oneThatMakesOneRowOfSeveralLinesIsRefused() {
+        assertThat(convertedTo(ROW + "\n" + ROW.replace("'a'", "'b'"), ROW.replace("5", "5000")).saved)
+                .isEmpty();
+    }
+
     private static Sink convertedTo(String sent, String made) {
         return new Sink(STREAM, Map.of("value.converter", "com.example.Json"))
                 .put(Sink.record(null, bytes(sent), SchemaAndValue.NULL, convert(Map.of(), "value", made), 0));

@@ -266,7 +266,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         if (deleted || partition.group().status().waitingFor() != null) {
             throw SuretyException.unavailable(groupName + " is not current here");
         }
-        return CompletableFuture.completedFuture(Traffic.of(partition.blocks(), partition.closedThrough()));
+        return CompletableFuture.completedFuture(
+                Traffic.of(partition.blocks(), context.blocksFloor(), partition.closedThrough()));
     }
 
     private CountsEntry countsEntry(long id) {

@@ -16,11 +16,11 @@ public record Traffic(long readings, long heaviestKey) {
     private static final int SLIDES = 4;
     private static final int SAMPLES_PER_SLIDE = 512;
 
-    /** Estimates from a sample of each block. */
-    public static Traffic of(BlockSource source, long closedThrough) {
+    /** Estimates from a sample of each block. Those up to the floor may be gone. */
+    public static Traffic of(BlockSource source, long floor, long closedThrough) {
         Map<Long, Long> byHash = new HashMap<>();
         long readings = 0;
-        for (long slide = source.nextBlock(closedThrough - SLIDES);
+        for (long slide = source.nextBlock(Math.max(floor, closedThrough - SLIDES));
                 slide <= closedThrough;
                 slide = source.nextBlock(slide)) {
             Block block = source.read(slide);

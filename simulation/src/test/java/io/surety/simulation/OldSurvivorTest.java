@@ -1,0 +1,103 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.ClusterStatus.PartitionStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Two of a partition's nodes are lost, and the third has missed more than a few readings. */
+class OldSurvivorTest {
+    private static final int HOMES = 10;
+    private static final String STREAM = """
+            streams:
+              %s: {columns: {ts: TIMESTAMP, home: BIGINT}, time: ts, key: [home], lateness: 3s, remember: 1s, clock: %s, partitions: %d}
+            """;
+    private static final String TASK = """
+            tasks:
+              n:
+                sql: SELECT home, COUNT(*) AS n FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND) GROUP BY window_end, home
+                contract: {ceiling: 9s}
+            """;
+
+    private final Grid grid = new Grid(1, 5);
+    private String clock = "";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wall", "manual"})
+    void itHasMissedItsSplit(String kind) {
+        startAndStopOne(kind, 100);
+        grid.apply(STREAM.formatted("readings", clock, 2));
+        feed(45);
+        assertThat(first().state()).isEqualTo("retired");
+
+        recover(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wall", "manual"})
+    void allItsBlocksAreBelowTheFloor(String kind) {
+        startAndStopOne(kind, 1);
+        feed(70);
+
+        recover(1);
+    }
+
+    private void startAndStopOne(String kind, int window) {
+        clock = kind;
+        // It takes the first three nodes, so that two control nodes have no copy of the other.
+        grid.apply(STREAM.formatted("other", clock, 1));
+        grid.apply(STREAM.formatted("readings", clock, 1) + TASK.formatted(window));
+        feed(8);
+        assertThat(first().replicas()).map(grid.cluster::indexOf).containsExactlyInAnyOrder(0, 3, 4);
+        grid.cluster.machine(0).kill();
+        feed(6);
+    }
+
+    private void recover(int window) {
+        TwoLostNodes.loseAndRecover(grid, 0, 3, 4);
+        long resumed = now();
+        feed(window + 15);
+
+        grid.cluster.awaitServing();
+        assertThat(grid.cluster.status(1).decisions())
+                .filteredOn(decision -> decision.action().startsWith("gave up readings"))
+                .map(decision -> decision.action())
+                .doesNotHaveDuplicates();
+        JsonNode whole =
+                grid.results("n", resumed + window + 5, resumed + window + 5).getFirst();
+        assertThat(whole.get("quality").has("gap")).isFalse();
+        assertThat(Grid.rowsOf(whole)).hasSize(HOMES).map(row -> row.get("n")).containsOnly((long) window);
+    }
+
+    private void feed(int seconds) {
+        for (long second = now(), end = second + seconds; second < end; second++) {
+            long timeMs = second * 1000;
+            if (clock.equals("manual")) {
+                grid.advance(second, "readings");
+            }
+            List<Map<String, Object>> rows = LongStream.range(0, HOMES)
+                    .mapToObj(home -> Map.<String, Object>of("ts", timeMs, "home", home))
+                    .toList();
+            grid.send("readings", rows);
+            grid.simulation.runFor(Math.max(1, timeMs + 1000 - grid.simulation.nowMs()));
+        }
+    }
+
+    private PartitionStatus first() {
+        return grid.cluster.status(1).streams().stream()
+                .filter(stream -> stream.name().equals("readings"))
+                .findFirst()
+                .orElseThrow()
+                .partitions()
+                .getFirst();
+    }
+
+    private long now() {
+        return grid.simulation.nowMs() / 1000;
+    }
+}
