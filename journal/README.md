@@ -627,3 +627,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The sink saved a default that no longer looked like one](sink-saved-changed-defaults.md)
 - [The sink saved values that it had failed to check](sink-trials-ran-out.md)
 - [A reply that was longer than it said stalled a webhook](webhook-reply-too-long.md)
+- [What tests of the last fixes found](last-fixes-tested.md)
+- [Two recoveries from two lost machines never ended](old-survivor.md)
+- [char(n) had no padding, and a pattern took its first alternative](sql-padding-and-longest-words.md)
+- [Rows that were counted back reached expired results with no error](sql-rows-counted-back.md)
