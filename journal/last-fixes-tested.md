@@ -8,6 +8,10 @@ Independent tests read the fixes, and aimed at them on real processes.
 
 | what happens | cause |
 | --- | --- |
+| Going back to copies with `seal.broken` swallows a QoS 2 pulse, if a control node that was off meanwhile starts on its original. | [Our fix](one-moved-directory.md) lets an original overrule even a broken seal. It stays, since moving one directory is far commoner. |
+| The SQL port answers short by `SELECT *` with `ORDER BY 1`, an order that begins with a fixed key, or a window over a `LIMIT`. It refuses some pages of a `UNION` and sums of ranks that are retained. | The check does not follow those shapes. |
+| Grouping by a cast to `char(n)` is an error, and `concat_ws` pads a separator. | Our padding rewrites the grouped term. |
+| A repeated clock call has another outcome once its task or stream is deleted. | It leaves no receipt. |
 | A value from `InsertField` is saved as null, or deletes a table's key, if a null of that name with a default was renamed away. | [Our fix](sink-saved-changed-defaults.md) matches bare names at any depth. It stays, since the fault that it cures needs only one common transform. |
 | A default is saved for `after.load` if `before.load` has a value, behind `ExtractField` and a transform that changes it. `HoistField` does the same. | The same matching. Fields should be traced by their place. |
 | Another maker's converter is passed over for a record of several lines whose first it leaves unchanged. | Only first values are compared. |
@@ -17,3 +21,5 @@ Independent tests read the fixes, and aimed at them on real processes.
 | A webhook stalls if a reply's spare bytes come later than the rest. | The connection is looked at for only a millisecond. |
 
 Seen once each: an older sender's headerless row with three `|` in a text was split at those; and a node of 256 MB beside peers of 1 GB waited at 108 MB, where it used to catch up at 190 MB.
+
+Second readers found the replaced tests as strict, with two remarks. `SmallReturnTest`'s 390,000 keys are tuned: 400,000 passed before, and now wait. And no marked test is left for a leader that parts from its replicas after the upgrade's check.
