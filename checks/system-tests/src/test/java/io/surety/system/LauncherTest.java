@@ -1,0 +1,68 @@
+package io.surety.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the launcher in a mock release, whose JVM prints the cache's path and then its own arguments. */
+class LauncherTest {
+    @TempDir
+    Path root;
+
+    @BeforeEach
+    void install() throws IOException {
+        write("surety", Files.readString(Path.of("../../surety")));
+        write("jdk/release", "JAVA_VERSION=\"25.0.1\"\n");
+        write("jdk/bin/javac", "");
+        write("jdk/bin/java", "#!/bin/sh\nprintf '%s\\n' \"$SURETY_AOT_CACHE\" \"$@\"\n");
+        write("dist/surety.jar", "main");
+        write("dist/lib/storage.jar", "storage");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"jdk/release", "dist/surety.jar", "dist/lib/storage.jar"})
+    void aCacheIsNotUsedOnceAFileHasChanged(String file) throws IOException {
+        String cache = launchNode().getFirst();
+        Files.writeString(Path.of(cache), "");
+        assertThat(launchNode()).contains("-XX:AOTCache=" + cache);
+
+        write(file, "JAVA_VERSION=\"25.0.2\"\n");
+
+        assertThat(launchNode()).contains("node").noneMatch(argument -> argument.startsWith("-XX:AOTCache"));
+    }
+
+    @Test
+    void withNoLocaleTheJvmIsGivenOneThatHasEveryCharacter() throws IOException {
+        write("jdk/bin/java", "#!/bin/sh\nlocale charmap\n");
+        ProcessBuilder launcher =
+                new ProcessBuilder("bash", root.resolve("surety").toString(), "results");
+        launcher.environment().keySet().removeIf(name -> name.startsWith("LANG") || name.startsWith("LC_"));
+        launcher.environment().put("JAVA_HOME", root.resolve("jdk").toString());
+        assertThat(launcher.start().getInputStream()).hasContent("UTF-8");
+    }
+
+    private List<String> launchNode() throws IOException {
+        ProcessBuilder launcher =
+                new ProcessBuilder("bash", root.resolve("surety").toString(), "node");
+        launcher.environment().put("JAVA_HOME", root.resolve("jdk").toString());
+        return new String(launcher.start().getInputStream().readAllBytes(), UTF_8)
+                .lines()
+                .toList();
+    }
+
+    private void write(String file, String content) throws IOException {
+        Path path = root.resolve(file);
+        Files.createDirectories(path.getParent());
+        assertThat(Files.writeString(path, content).toFile().setExecutable(true))
+                .isTrue();
+    }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.surety</groupId>
+    <artifactId>surety</artifactId>
+    <version>0.3.1</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>surety-cluster</artifactId>
+  <description>A node: its replicas, roots and gateway</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-platform-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
