@@ -29,7 +29,7 @@ public record BackupIndex(long clusterId, long atMs, SortedMap<Long, Long> whole
     static final String KEPT = "kept";
 
     /** It rises with {@link Step#VERSION}, so that an earlier release refuses the whole backup. */
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private static final int OLDEST_VERSION = 1;
     private static final Pattern PATH =

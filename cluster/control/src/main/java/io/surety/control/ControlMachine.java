@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
  */
 public final class ControlMachine implements ReplicatedMachine<Boolean> {
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
 
     /** Its maps lack some fields, for which they have defaults, and its snapshots end before the history. */
     private static final int OLDEST_FORMAT_VERSION = 2;

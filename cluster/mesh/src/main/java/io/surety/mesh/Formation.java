@@ -31,7 +31,7 @@ public final class Formation {
     private static final String FILE = "identity";
 
     /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     private static final int FIRST_WITH_LINEAGE = 3;
     private static final int OLDEST_FORMAT_VERSION = 1;

@@ -29,7 +29,7 @@ public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
 
     /** In every version, a message begins with this, its kind, its cluster's id and its sender's id. */
-    private static final int WIRE_VERSION = 6;
+    private static final int WIRE_VERSION = 7;
 
     private static final long VERSION_WARNING_GAP_MS = 10_000;
 

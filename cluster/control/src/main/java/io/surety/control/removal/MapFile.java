@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The last map that this node acted on, which so outlives the control nodes' disks. Used on the main loop. */
 public final class MapFile {
     private static final String FILE = "map";
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** Its order names no emptied nodes. */
     private static final int OLDEST_VERSION = 1;
