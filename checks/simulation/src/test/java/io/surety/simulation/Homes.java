@@ -3,7 +3,9 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
+import io.surety.api.Ticket;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -56,10 +58,15 @@ final class Homes {
     }
 
     void apply(String moreOfStream, String... tasks) {
+        apply(false, moreOfStream, tasks);
+    }
+
+    void apply(boolean giveUp, String moreOfStream, String... tasks) {
         String manifest = MANIFEST.formatted(moreOfStream, String.join("\n  ", tasks))
                 .replace("HOP", HOP.formatted(windowSeconds));
-        simulation.await(cluster.gateway(0)
-                .apply(ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())), false));
+        Gateway gateway = cluster.gateway(0);
+        Manifest compiled = ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of()));
+        simulation.await(Ticket.renewing(gateway::ticket, ticket -> gateway.apply(compiled, false, giveUp, ticket)));
         route = simulation.await(cluster.gateway(0).route("readings"));
     }
 

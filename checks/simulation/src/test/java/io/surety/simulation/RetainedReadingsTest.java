@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,7 +63,8 @@ class RetainedReadingsTest {
 
     @Test
     void onceRetainIsTakenOutTheHistoryGoes() {
-        homes.apply(STREAM.formatted(1, 0));
+        assertThatThrownBy(() -> homes.apply(STREAM.formatted(1, 0))).hasMessageContaining("--give-up");
+        homes.apply(true, STREAM.formatted(1, 0));
         homes.run(10);
         homes.apply(STREAM.formatted(1, 0), SUMS);
         homes.run(10);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply to a manifest, or what a deletion did.
  *
- * @param givesUp the history that went with a deleted task
+ * @param givesUp the history that went with a deleted task, or with a lowered {@code retain}
  */
 public record Applied(
         List<Change> streams,
@@ -33,7 +33,7 @@ public record Applied(
      *
      * @param action created, updated or unchanged
      * @param fromSlide the first window_end that the change affects, if known yet. If unchanged, that of the last change
-     *     of terms or contract, since its reply may have been lost.
+     *     of terms or contract, since its reply may have been lost. If a task is deleted, its oldest result.
      */
     public record Change(
             String name, String action, @Nullable Long fromSlide) {

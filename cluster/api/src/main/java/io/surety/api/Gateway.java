@@ -53,18 +53,26 @@ public interface Gateway {
 
     CompletableFuture<Manifest> manifest();
 
-    /** The ticket must have been taken before the {@link #manifest} that this one was compiled against was read. */
-    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket);
+    /**
+     * The ticket must have been taken before the {@link #manifest} that this one was compiled against was read.
+     *
+     * @param giveUp whether a lowered {@code retain} may drop results or readings
+     */
+    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, boolean giveUp, Ticket ticket);
+
+    default CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+        return apply(manifest, dryRun, false, ticket);
+    }
 
     /** Only for a manifest that holds whatever else is applied meanwhile. */
     default CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
         return Ticket.renewing(this::ticket, ticket -> apply(manifest, dryRun, ticket));
     }
 
-    /** Returns the history that went with it. */
-    CompletableFuture<List<String>> deleteTask(String name, Ticket ticket);
+    /** Returns the results and history that went with it. */
+    CompletableFuture<Applied> deleteTask(String name, Ticket ticket);
 
-    default CompletableFuture<List<String>> deleteTask(String name) {
+    default CompletableFuture<Applied> deleteTask(String name) {
         return ticket().thenCompose(ticket -> deleteTask(name, ticket));
     }
 

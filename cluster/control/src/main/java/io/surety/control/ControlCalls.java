@@ -22,7 +22,7 @@ public final class ControlCalls {
     public static final String GROUP = "control";
 
     /** A manifest to apply, or only to try. */
-    public record Apply(Manifest manifest, boolean dryRun, Request request) {}
+    public record Apply(Manifest manifest, boolean dryRun, boolean giveUp, Request request) {}
 
     /** A stream, task or webhook to delete. */
     public record Delete(String name, Request request) {}

@@ -128,12 +128,12 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
-        return serve(requests -> requests.apply(manifest, dryRun, ticket));
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, boolean giveUp, Ticket ticket) {
+        return serve(requests -> requests.apply(manifest, dryRun, giveUp, ticket));
     }
 
     @Override
-    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+    public CompletableFuture<Applied> deleteTask(String name, Ticket ticket) {
         return serve(requests -> requests.deleteTask(name, ticket));
     }
 

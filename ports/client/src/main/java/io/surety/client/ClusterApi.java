@@ -81,6 +81,11 @@ public final class ClusterApi {
         return post("/v1/apply" + (dryRun ? "?dry_run=true" : ""), "application/yaml", manifest);
     }
 
+    /** Applies a manifest even if it lowers a {@code retain} and so deletes data. The reply's {@code gives_up} names that. */
+    public String applyAndGiveUp(String manifest, boolean dryRun) throws InterruptedException {
+        return post("/v1/apply?give_up=true&dry_run=" + dryRun, "application/yaml", manifest);
+    }
+
     public void advanceClock(String stream, long nowMs) throws InterruptedException {
         String now = BigDecimal.valueOf(nowMs, 3).toPlainString();
         post(

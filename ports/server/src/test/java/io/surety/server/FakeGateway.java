@@ -352,7 +352,7 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, boolean giveUp, Ticket ticket) {
         return note("apply " + dryRun, ticket)
                 .thenApply(_ -> new Applied(
                         manifest.streams().stream()
@@ -397,8 +397,8 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
-        return note("delete task " + name, ticket).thenApply(_ -> List.of());
+    public CompletableFuture<Applied> deleteTask(String name, Ticket ticket) {
+        return note("delete task " + name, ticket).thenApply(_ -> new Applied(List.of(), List.of()));
     }
 
     @Override

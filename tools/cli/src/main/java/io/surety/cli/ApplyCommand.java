@@ -18,25 +18,35 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "apply", description = "Create or update a manifest's streams, tasks and webhooks, all or nothing.")
 final class ApplyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The manifest, in YAML or JSON; - for standard input.")
-    String file = "";
+    Path file = Path.of("");
 
     @Option(names = "--dry-run", description = "Check it and show the plans and what would change, but change nothing.")
     boolean dryRun;
+
+    @Option(
+            names = "--give-up",
+            description = "Delete the results and readings that a lowered `retain` no longer keeps.")
+    boolean giveUp;
 
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        byte[] manifest = file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file));
+        byte[] manifest = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+        String text = Decoding.document(new ByteArrayInputStream(manifest));
         JsonNode reply = Json.MAPPER.readTree(
-                cluster.api().apply(Decoding.document(new ByteArrayInputStream(manifest)), dryRun));
+                giveUp
+                        ? cluster.api().applyAndGiveUp(text, dryRun)
+                        : cluster.api().apply(text, dryRun));
         Applied applied = Json.MAPPER.treeToValue(reply, Applied.class);
         Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
         add(table, "stream", applied.streams());
         add(table, "task", applied.tasks());
         add(table, "webhook", applied.webhooks());
         System.out.print(table);
+        applied.givesUp()
+                .forEach(loss -> System.out.println((dryRun ? "It would delete " : "It deletes ") + loss + "."));
         for (JsonNode stream : reply.path("streams")) {
             if (stream.has("state")) {
                 explain(stream, List.of("state"));

@@ -2,13 +2,13 @@ package io.surety.cli;
 
 import io.surety.query.Json;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "delete",
@@ -39,19 +39,22 @@ final class DeleteCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<String> givenUp = new ArrayList<>();
+        JsonNode reply = Json.MAPPER.missingNode();
         switch (kind) {
-            case TASK ->
-                Json.MAPPER
-                        .readTree(cluster.api().deleteTaskAndTell(name))
-                        .path("gives_up")
-                        .forEach(loss -> givenUp.add(loss.asString()));
+            case TASK -> reply = Json.MAPPER.readTree(cluster.api().deleteTaskAndTell(name));
             case WEBHOOK -> cluster.api().deleteWebhook(name);
             case STREAM -> cluster.api().deleteStream(name);
         }
-        System.out.println("Deleted " + kind + " " + name + ".");
-        givenUp.forEach(loss ->
-                System.out.println("  With it goes " + loss + ". A longer `retain` of what it read would keep that."));
+        System.out.println("Deleted " + kind + " " + name + (kind == Kind.STREAM ? ", with all its readings." : "."));
+        if (reply.has("results_from")) {
+            long oldest = reply.path("results_from").asLong();
+            System.out.println("  With it go all its results, from window_end " + oldest + " ("
+                    + Instant.ofEpochSecond(oldest) + ") on.");
+        }
+        for (JsonNode loss : reply.path("gives_up")) {
+            System.out.println(
+                    "  With it goes " + loss.asString() + ". A longer `retain` of what it read would keep that.");
+        }
         return 0;
     }
 }

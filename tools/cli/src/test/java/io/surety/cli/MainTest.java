@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
     private final StringWriter output = new StringWriter();
@@ -42,6 +44,29 @@ class MainTest {
         assertRefused("underscore", "init", "--secrets", "target/unmade", "--secrets-only", "https://meters_node1:1");
         assertRefused("port number", "status", "--url", "http://localhost:74o0");
         assertRefused("CSV holds whole rows", "results", "task", "--format", "csv", "--rows", "changes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "backup s3://lake/monday",
+                "backup file:/backups",
+                "restore gs://lake/monday http://localhost:1",
+                "apply https://localhost:1/m.yaml",
+                "ingest readings --refused s3a://lake/refused.csv",
+                "node --id a --dir hdfs://name/data",
+                "cluster up --dir s3://lake",
+                "init --secrets s3://lake/keys https://localhost:1"
+            })
+    void aUrlIsNotTakenForAPath(String command) {
+        assertThat(run(command.split(" ", -1))).isEqualTo(2);
+        assertThat(output.toString()).contains("is a URL");
+    }
+
+    @Test
+    void aPathMayHoldAColon() {
+        assertThat(LocalPaths.parse("./s3://lake")).isEqualTo(Path.of("./s3:/lake"));
+        assertThat(LocalPaths.parse("backups/2027-01-09T10:00/")).isEqualTo(Path.of("backups/2027-01-09T10:00"));
     }
 
     @Test

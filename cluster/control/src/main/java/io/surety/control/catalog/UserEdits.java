@@ -3,6 +3,7 @@ package io.surety.control.catalog;
 import io.surety.api.Applied;
 import io.surety.api.ClockMove;
 import io.surety.api.Redundancy;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.graph.Source;
@@ -13,18 +14,20 @@ import io.surety.query.manifest.Upstream;
 import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out a user's {@link Request} at most once, and only on the streams and tasks that it was made for. */
 public final class UserEdits {
     private UserEdits() {}
 
     /** Applies a request's manifest, or if it has been applied already, says again what that did. */
-    public static Applied apply(Draft draft, Manifest manifest, Request request) {
+    public static Applied apply(Draft draft, Manifest manifest, List<String> cuts, boolean giveUp, Request request) {
         Applied changes = request.once(draft, () -> {
             requireSameBasis(draft.map(), manifest, request.overtakenBy(draft));
-            Applied applied = CatalogEdits.apply(draft, manifest);
-            return new Applied(changed(applied.streams()), changed(applied.tasks()), changed(applied.webhooks()));
+            Applied applied = tryOut(draft, manifest, cuts, giveUp);
+            return new Applied(changed(applied.streams()), changed(applied.tasks()), changed(applied.webhooks()), cuts);
         });
         return new Applied(
                 recall(
@@ -33,7 +36,23 @@ public final class UserEdits {
                 recall(
                         manifest.tasks().stream().map(task -> CatalogEdits.unchanged(draft.map(), task)),
                         changes.tasks()),
-                recall(manifest.webhooks().stream().map(WebhookEdits::unchanged), changes.webhooks()));
+                recall(manifest.webhooks().stream().map(WebhookEdits::unchanged), changes.webhooks()),
+                changes.givesUp());
+    }
+
+    /**
+     * Applies a manifest with no receipt, as a dry run does.
+     *
+     * @param cuts its {@link RetainCuts}
+     */
+    public static Applied tryOut(Draft draft, Manifest manifest, List<String> cuts, boolean giveUp) {
+        Applied applied = CatalogEdits.apply(draft, manifest);
+        if (!cuts.isEmpty() && !giveUp) {
+            throw CatalogEdits.conflict("this manifest would delete " + String.join("; and ", cuts)
+                    + ". To keep them, state the present `retain` (`m` means minutes). To delete them, apply it with"
+                    + " --give-up, or give_up=true");
+        }
+        return new Applied(applied.streams(), applied.tasks(), applied.webhooks(), cuts);
     }
 
     public static void deleteStream(Draft draft, String name, Request request) {
@@ -43,7 +62,7 @@ public final class UserEdits {
         });
     }
 
-    public static void deleteTask(Draft draft, String name, Request request) {
+    public static void deleteTask(Draft draft, String name, ToLongFunction<FeedId> decidedThrough, Request request) {
         request.once(draft, () -> {
             TaskEntry task = meant(
                     "task",
@@ -53,9 +72,19 @@ public final class UserEdits {
             InnerEdits.requireUnread(draft, Source.task(name));
             WebhookEdits.requireNone(draft, task);
             List<String> givesUp = LostHistory.of(name, draft.map().manifest());
+            Applied.Change deleted = new Applied.Change(name, "deleted", oldestResult(draft, task, decidedThrough));
             CatalogEdits.deleteTask(draft, task, "requested");
-            return new Applied(List.of(), deleted(name), List.of(), givesUp);
+            return new Applied(List.of(), List.of(deleted), List.of(), givesUp);
         });
+    }
+
+    private static @Nullable Long oldestResult(Draft draft, TaskEntry task, ToLongFunction<FeedId> decidedThrough) {
+        if (task.first() == null) {
+            return null;
+        }
+        FeedId results = FeedId.results(task.id());
+        long oldest = task.resultAfter(draft.markOf(results).floor());
+        return oldest <= decidedThrough.applyAsLong(results) ? oldest : null;
     }
 
     public static void deleteWebhook(Draft draft, String name, Request request) {

@@ -211,7 +211,11 @@ public final class ControlReplica {
                                 () -> controller()
                                         .once(
                                                 order.request(),
-                                                draft -> UserEdits.deleteTask(draft, order.name(), order.request()))));
+                                                draft -> UserEdits.deleteTask(
+                                                        draft,
+                                                        order.name(),
+                                                        machine()::decidedThrough,
+                                                        order.request()))));
         office.serve(
                 ControlCalls.DELETE_STREAM,
                 order -> controller()

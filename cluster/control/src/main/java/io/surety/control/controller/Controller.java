@@ -11,6 +11,7 @@ import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.NodeSize;
 import io.surety.control.catalog.Placement;
 import io.surety.control.catalog.Request;
+import io.surety.control.catalog.RetainCuts;
 import io.surety.control.catalog.SideGroup;
 import io.surety.control.catalog.UserEdits;
 import io.surety.control.lineage.Doorkeeper;
@@ -142,7 +143,10 @@ public final class Controller {
     public CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
         if (order.dryRun()) {
             return CompletableFuture.completedFuture(new ControlCalls.Outcome(
-                    edits.drafting(() -> CatalogEdits.apply(draft(), order.manifest())),
+                    edits.drafting(() -> {
+                        Draft draft = draft();
+                        return UserEdits.tryOut(draft, order.manifest(), cutsOf(draft, order), order.giveUp());
+                    }),
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
@@ -150,9 +154,15 @@ public final class Controller {
                     if (CatalogEdits.redefines(draft.map(), order.manifest())) {
                         redefinedAt = replica.state().version() + 1;
                     }
-                    return () -> applied.add(UserEdits.apply(draft, order.manifest(), order.request()));
+                    List<String> cuts = cutsOf(draft, order);
+                    return () -> applied.add(
+                            UserEdits.apply(draft, order.manifest(), cuts, order.giveUp(), order.request()));
                 })
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
+    }
+
+    private List<String> cutsOf(Draft draft, ControlCalls.Apply order) {
+        return RetainCuts.of(draft, order.manifest(), replica.machine()::decidedThrough);
     }
 
     /** Commits a change that leaves a receipt. */

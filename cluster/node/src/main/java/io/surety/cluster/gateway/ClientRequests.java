@@ -100,8 +100,8 @@ public final class ClientRequests {
         return Async.map(loop, control.refresh(), state -> state.map().history().since(ticket));
     }
 
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
-        ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, new Request(ticket));
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, boolean giveUp, Ticket ticket) {
+        ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, giveUp, new Request(ticket));
         return Async.then(
                 loop,
                 control.ask(ControlCalls.APPLY, request, ControlView.PATIENCE_MS),
@@ -115,7 +115,8 @@ public final class ClientRequests {
                                     .thenApply(all -> new Applied(
                                             all,
                                             outcome.applied().tasks(),
-                                            outcome.applied().webhooks()));
+                                            outcome.applied().webhooks(),
+                                            outcome.applied().givesUp()));
                         }));
     }
 
@@ -134,11 +135,11 @@ public final class ClientRequests {
         return Async.then(loop, control.ask(ControlCalls.SURVIVE, order, ControlView.PATIENCE_MS), announcer::announce);
     }
 
-    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+    public CompletableFuture<Applied> deleteTask(String name, Ticket ticket) {
         return Async.map(
                 loop,
                 delete(ControlCalls.DELETE_TASK, name, ticket),
-                state -> state.map().history().changesOf(ticket).givesUp());
+                state -> state.map().history().changesOf(ticket));
     }
 
     public CompletableFuture<ControlState> deleteStream(String name, Ticket ticket) {

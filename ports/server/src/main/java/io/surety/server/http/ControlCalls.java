@@ -1,5 +1,6 @@
 package io.surety.server.http;
 
+import io.surety.api.Applied;
 import io.surety.api.Gateway;
 import io.surety.api.NodeAddress;
 import io.surety.api.Redundancy;
@@ -9,6 +10,7 @@ import io.surety.query.Json;
 import io.surety.server.request.Failures;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,7 @@ record ControlCalls(Gateway gateway) {
     CompletableFuture<Reply> removeNode(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         return gateway.removeNodes(List.of(request.name().split(",", -1)), dryRun)
-                .thenApply(givesUp -> withLosses(dryRun ? "removable" : "removed", request.name(), givesUp));
+                .thenApply(givesUp -> Reply.ok(withLosses(dryRun ? "removable" : "removed", request.name(), givesUp)));
     }
 
     CompletableFuture<Reply> drainNode(Request request, boolean drain) {
@@ -97,8 +99,14 @@ record ControlCalls(Gateway gateway) {
         return new Tickets(gateway)
                 .use(
                         request,
-                        ticket -> gateway.deleteTask(request.name(), ticket)
-                                .thenApply(givesUp -> withLosses("deleted", request.name(), givesUp)));
+                        ticket -> gateway.deleteTask(request.name(), ticket).thenApply(deleted -> {
+                            ObjectNode reply = withLosses("deleted", request.name(), deleted.givesUp());
+                            deleted.tasks().stream()
+                                    .map(Applied.Change::fromSlide)
+                                    .filter(Objects::nonNull)
+                                    .forEach(oldest -> reply.put("results_from", oldest));
+                            return Reply.ok(reply);
+                        }));
     }
 
     CompletableFuture<Reply> deleteWebhook(Request request) {
@@ -146,9 +154,9 @@ record ControlCalls(Gateway gateway) {
         }
     }
 
-    private static Reply withLosses(String done, String name, List<String> givesUp) {
+    private static ObjectNode withLosses(String done, String name, List<String> givesUp) {
         ObjectNode reply = Json.MAPPER.createObjectNode().put(done, name);
         givesUp.forEach(loss -> reply.withArrayProperty("gives_up").add(loss));
-        return Reply.ok(reply);
+        return reply;
     }
 }

@@ -115,7 +115,7 @@ public final class Endpoints {
                         List.of("stream"),
                         MAX_DOCUMENT_BYTES,
                         new Tickets(gateway)::issue),
-                endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
+                endpoint(POST, "/v1/apply", manifests::apply, "dry_run", "give_up"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
                 endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),

@@ -35,13 +35,15 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
 
     CompletableFuture<Reply> apply(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
+        boolean giveUp = request.parameters().flag("give_up");
         return CompletableFuture.supplyAsync(request.body()::text, compiler)
                 .thenCompose(text -> new Tickets(gateway)
                         .use(
                                 request,
                                 text,
                                 ticket -> gateway.manifest()
-                                        .thenComposeAsync(current -> apply(text, current, dryRun, ticket), compiler)
+                                        .thenComposeAsync(
+                                                current -> apply(text, current, dryRun, giveUp, ticket), compiler)
                                         .exceptionallyCompose(thrown -> firstReplyOr(thrown, request, ticket))));
     }
 
@@ -55,12 +57,13 @@ record ManifestCalls(Gateway gateway, Executor compiler, Receivers receivers) {
                 .thenApply(since -> Reply.ok(Optional.ofNullable(since.own()).orElseThrow(() -> refusal)));
     }
 
-    private CompletableFuture<Reply> apply(String text, Manifest current, boolean dryRun, Ticket ticket) {
+    private CompletableFuture<Reply> apply(
+            String text, Manifest current, boolean dryRun, boolean giveUp, Ticket ticket) {
         Manifest declared = ManifestCompiler.compile(text, current);
         declared.webhooks().stream()
                 .filter(webhook -> !current.webhooks().contains(webhook))
                 .forEach(receivers::require);
-        return gateway.apply(declared, dryRun, ticket)
+        return gateway.apply(declared, dryRun, giveUp, ticket)
                 .thenCompose(applied -> dryRun
                         ? gateway.status()
                                 .thenApplyAsync(

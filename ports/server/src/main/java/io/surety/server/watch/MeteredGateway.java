@@ -163,12 +163,12 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
-        return node.apply(manifest, dryRun, ticket);
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, boolean giveUp, Ticket ticket) {
+        return node.apply(manifest, dryRun, giveUp, ticket);
     }
 
     @Override
-    public CompletableFuture<List<String>> deleteTask(String name, Ticket ticket) {
+    public CompletableFuture<Applied> deleteTask(String name, Ticket ticket) {
         return node.deleteTask(name, ticket);
     }
 
