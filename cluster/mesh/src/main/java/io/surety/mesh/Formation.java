@@ -44,6 +44,9 @@ public final class Formation {
     /** A node at its old address asks its seeds only if it has not joined after this many periods. */
     private static final int PERIODS_TO_JOIN = 25;
 
+    private static final String AWAITS_UPGRADE =
+            "this node's directory is from an earlier release, and stays unchanged until most control nodes run this one";
+
     private static final Codec<SortedMap<String, String>> ADDRESSES = Codec.STRING.mapTo(Codec.STRING);
 
     private final Platform platform;
@@ -61,17 +64,25 @@ public final class Formation {
     private boolean remembers;
     private boolean predatesLineage;
     private volatile @Nullable Identity identity;
+    /** Set while a directory of an earlier release waits for its cluster to be upgraded. */
+    private @Nullable UpgradeGate gate;
+
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
     public Formation(Platform platform, Messenger messenger, List<String> seeds) {
         this.platform = platform;
         this.messenger = messenger;
         this.seeds = seeds;
-        this.founding = new Founding(platform, messenger, () -> identity != null);
+        this.founding = new Founding(platform, messenger, () -> identity != null || gate != null);
         messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
         messenger.onInvitation(this::acceptInvitation);
         messenger.onLeftBehind(this::leftBehind);
+        messenger.onOtherVersion((clusterId, node) -> {
+            if (gate != null) {
+                gate.noteAnotherRelease(clusterId, node);
+            }
+        });
     }
 
     /** The listener hears of the first identity, and of every change to it. */
@@ -94,11 +105,30 @@ public final class Formation {
             lastWrite = predatesLineage ? upgraded : lastWrite;
             Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
             remembers = true;
-            platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
+            gate = new UpgradeGate(last.lists(messenger.self()) ? last : last.doubtingAll(), owner);
+            if (stored.version() == FORMAT_VERSION || gate.isOpen()) {
+                open(gate);
+            } else {
+                LOG.info(AWAITS_UPGRADE);
+            }
         }
         // Nodes that were given one list of seeds start at different places in it.
         nextSeed = seeds.indexOf(messenger.self().peer());
         askAround();
+    }
+
+    /** Why this node has no identity yet. */
+    public String whyUnformed() {
+        return gate != null
+                ? AWAITS_UPGRADE
+                : "this node belongs to no cluster yet: it waits for `surety init`, or to hear from its cluster";
+    }
+
+    private void open(UpgradeGate passed) {
+        gate = null;
+        periods = 0;
+        nextSeedPeriod = 0;
+        platform.mainLoop().when(update(passed.stored()), _ -> {});
     }
 
     /** What a directory that no node runs on says of its cluster; null if nothing. */
@@ -199,6 +229,9 @@ public final class Formation {
     }
 
     private void askAround() {
+        if (gate != null) {
+            gate.addressesToAsk().forEach(this::ask);
+        }
         Identity known = identity;
         boolean doubting = known != null && !known.unconfirmed().isEmpty();
         boolean lost = known == null || known.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
@@ -253,6 +286,12 @@ public final class Formation {
     }
 
     private void answer(String from, ByteReader request) {
+        if (gate != null) {
+            gate.noteThisRelease(from);
+            if (gate.isOpen()) {
+                open(gate);
+            }
+        }
         if (identity != null && (!withheld || messenger.generation().joined())) {
             messenger.sendTo(
                     request.getString(),
@@ -272,6 +311,13 @@ public final class Formation {
         boolean fromMemory = answer.getBoolean();
         boolean joined = answer.getBoolean();
         SortedMap<String, String> addresses = ADDRESSES.read(answer);
+        if (gate != null) {
+            // Only a node that is past its own gate answers.
+            if (theirs.clusterId() == gate.stored().clusterId()) {
+                open(gate);
+            }
+            return;
+        }
         if (identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
         } else if (theirs.clusterId() != identity.clusterId()) {

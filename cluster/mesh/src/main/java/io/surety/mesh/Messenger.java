@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ public final class Messenger {
     private Consumer<String> onInvitation = _ -> {};
     private Consumer<String> onContest = _ -> {};
     private Consumer<String> onLeftBehind = _ -> {};
+    private BiConsumer<Long, String> onOtherVersion = (_, _) -> {};
     private long listedHere = Envelope.NOTHING;
     private long nextVersionWarningMs = Long.MIN_VALUE;
 
@@ -113,6 +115,11 @@ public final class Messenger {
     /** Takes the address that this node has moved to since its directory was last used here. */
     void onLeftBehind(Consumer<String> listener) {
         onLeftBehind = listener;
+    }
+
+    /** Takes the cluster and the id of each node that sends a message of another version. */
+    void onOtherVersion(BiConsumer<Long, String> listener) {
+        onOtherVersion = listener;
     }
 
     /** Whether this process relies on its directory's word that it is the node at this address. */
@@ -206,7 +213,11 @@ public final class Messenger {
         }
         int version = in.getByte();
         if (version != WIRE_VERSION) {
-            warnOfVersion(version, in);
+            var _ = in.getByte();
+            long clusterId = in.getLong();
+            String from = in.getString();
+            warnOfVersion(version, from);
+            onOtherVersion.accept(clusterId, from);
             return;
         }
         Envelope envelope = Envelope.read(in);
@@ -323,15 +334,14 @@ public final class Messenger {
         return Objects.requireNonNullElse(holders.addressOf(node), "an unknown address");
     }
 
-    private void warnOfVersion(int version, ByteReader rest) {
+    private void warnOfVersion(int version, String from) {
         long nowMs = clock.monotonicMs();
         if (nowMs >= nextVersionWarningMs) {
             nextVersionWarningMs = nowMs + VERSION_WARNING_GAP_MS;
-            var _ = rest.getRaw(1 + Long.BYTES);
             LOG.error(
                     "node {} sends messages of version {}, but this node's are of version {}, so it is ignored;"
                             + " run the same release on every node",
-                    rest.getString(),
+                    from,
                     version,
                     WIRE_VERSION);
         }

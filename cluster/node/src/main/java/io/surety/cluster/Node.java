@@ -239,7 +239,9 @@ public final class Node implements Gateway {
                 loop,
                 () -> member == null
                         ? CompletableFuture.completedFuture(StatusReport.unformed(
-                                messenger.self(), platform.disk().freeBytes()))
+                                messenger.self(),
+                                formation.whyUnformed(),
+                                platform.disk().freeBytes()))
                         : member.status());
     }
 

@@ -38,9 +38,8 @@ public final class StatusReport {
 
     private StatusReport() {}
 
-    public static ClusterStatus unformed(NodeAddress self, long diskFreeBytes) {
-        List<String> reasons =
-                List.of("this node belongs to no cluster yet: it waits for `surety init`, or to hear from its cluster");
+    public static ClusterStatus unformed(NodeAddress self, String reason, long diskFreeBytes) {
+        List<String> reasons = List.of(reason);
         return new ClusterStatus(
                 self,
                 false,
