@@ -164,6 +164,11 @@ public final class Peers {
         return platform.clock().monotonicMs() < leaseEndMs;
     }
 
+    /** Whether it has read a majority's answers as lately as a healthy node has. If not, other messages may lie unread too. Safe on any loop. */
+    public boolean isListening() {
+        return platform.clock().monotonicMs() + MAJORITY_LEASE_MS - STALE_MS < leaseEndMs;
+    }
+
     public CatalogLease catalogLease() {
         return catalogLease;
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,7 @@ final class Lane {
     private long landedNs;
     private boolean stalled;
     private long nextNoticeNs;
+    private int notices;
     private long nextBatchNs;
     private int ticksABatch = 1;
     private boolean foundNothing;
@@ -205,16 +207,20 @@ final class Lane {
         foundNothing = false;
     }
 
-    /** Seconds close in order, so those in flight stand for the queue behind them. */
+    /**
+     * Seconds close in order, so those in flight stand for the queue behind them. A second node is told too, since the
+     * first may be the hold-up, and may still answer pings.
+     */
     private void sayWhatWaits() {
         NodeLink node = chooseNode();
-        if (node != null) {
-            List<Long> slides = flights.stream()
-                    .flatMap(flight -> flight.batch.readings.slides().stream())
-                    .distinct()
-                    .toList();
-            node.request(new Message.Waiting(streamId, partition, slides), _ -> {});
-        }
+        List<Long> slides = flights.stream()
+                .flatMap(flight -> flight.batch.readings.slides().stream())
+                .distinct()
+                .toList();
+        Stream.of(node, nodes.inTurn(partition + notices++))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(told -> told.request(new Message.Waiting(streamId, partition, slides), _ -> {}));
     }
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */

@@ -114,6 +114,13 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Freezes the main loop alone, as on a machine that is short of CPU. */
+    public void stallMain(long ms) {
+        if (process != null) {
+            process.mainLoop().stall(ms);
+        }
+    }
+
     /** Freezes the controller's loop, as a long plan would. */
     public void stallController(long ms) {
         if (process != null) {

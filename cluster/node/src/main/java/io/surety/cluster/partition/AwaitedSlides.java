@@ -32,6 +32,9 @@ public final class AwaitedSlides {
     /** Twice the time after which a sender that was pushed back tries again. */
     public static final long NOTICE_LASTS_MS = 2_000;
 
+    /** Time for the other nodes, which may have been stuck too, to send their next round of notices. */
+    private static final long UNREAD_LASTS_MS = 600;
+
     /** Stands for every slide, where the readings were turned away unread. */
     public static final long ANY = Long.MAX_VALUE;
 
@@ -45,10 +48,18 @@ public final class AwaitedSlides {
     }
 
     public void add(Notice notice) {
+        add(notice.certain ? untilMs : expectedUntilMs, notice.slides, NOTICE_LASTS_MS + notice.extraMs);
+    }
+
+    /** A notice about a slide may be lying unread, so the lack of one shows nothing. */
+    void noteUnread(long slide) {
+        add(untilMs, List.of(slide), UNREAD_LASTS_MS);
+    }
+
+    private void add(Map<Long, Long> endsMs, List<Long> slides, long forMs) {
         long nowMs = clock.monotonicMs();
-        Map<Long, Long> endsMs = notice.certain ? untilMs : expectedUntilMs;
         endsMs.values().removeIf(endMs -> endMs <= nowMs);
-        notice.slides.forEach(slide -> endsMs.merge(slide, nowMs + NOTICE_LASTS_MS + notice.extraMs, Math::max));
+        slides.forEach(slide -> endsMs.merge(slide, nowMs + forMs, Math::max));
     }
 
     /** Only a close can make room, so senders that are turned away for want of it must not prevent every one. */

@@ -143,6 +143,10 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public boolean isHeldUp(long slide) {
+        // A worker runs on while the main loop is stuck, and that is where notices arrive.
+        if (!links.peers().isListening()) {
+            awaited.noteUnread(slide);
+        }
         return awaited.contains(slide);
     }
 

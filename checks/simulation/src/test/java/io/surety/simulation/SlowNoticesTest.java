@@ -1,0 +1,86 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stream has had no reading yet, so only its sender's notices can keep a second open. Its lateness is 3 s. */
+class SlowNoticesTest {
+    private final LiveCluster live = new LiveCluster(1, 3);
+    private StreamRoute route;
+    private long slide;
+    private long dueMs;
+
+    @BeforeEach
+    void start() {
+        live.streamField = "partitions: 1\n    outage: {below: 0.95, lateness: 15m}";
+        live.apply("a priority: 0");
+        route = live.simulation.await(live.cluster.gateway(0).route("readings"));
+        live.run(10);
+        slide = live.simulation.nowMs() / 1000 + 1;
+        dueMs = slide * 1000 + 3_000;
+    }
+
+    @Test
+    void aSecondWaitsForANoticeThatLiesUnread() {
+        runUntil(dueMs - 700);
+        IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).stallMain(800));
+        giveNotice();
+        runUntil(dueMs + 1_500);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void oneThatIsDueWaitsItsLatenessForTheNextNotice() {
+        runUntil(dueMs - 700);
+        giveNotice();
+        runUntil(dueMs + 100);
+        giveNotice();
+        runUntil(dueMs + 3_000);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void aSenderThatNeverComesIsNotAwaitedLonger() {
+        runUntil(dueMs - 700);
+        giveNotice();
+        runUntil(dueMs + 100);
+        giveNotice();
+        runUntil(dueMs + 3_700);
+
+        assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void anEarlyNoticeDelaysNothing() {
+        runUntil(dueMs - 2_300);
+        giveNotice();
+        runUntil(dueMs + 100);
+
+        assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    private void runUntil(long timeMs) {
+        live.simulation.runFor(timeMs - live.simulation.nowMs());
+    }
+
+    private void giveNotice() {
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide));
+    }
+
+    private Verdict send() {
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(route.schema().timeColumn())[batch.addRow()] = slide * 1000 - 1;
+        return live.simulation
+                .await(live.cluster.gateway(0).ingest(route.id(), 0, batch.encode()))
+                .of(0);
+    }
+}
