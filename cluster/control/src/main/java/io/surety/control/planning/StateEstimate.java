@@ -48,22 +48,22 @@ public final class StateEstimate {
     private final LongFunction<String> formatMs;
     private final List<String> lines = new ArrayList<>();
 
-    private StateEstimate(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+    private StateEstimate(QueryPlan plan, StreamSchema schema, long maxRate, LongFunction<String> formatMs) {
         this.formatMs = formatMs;
         this.plan = plan;
-        this.schema = stream.schema();
-        this.rate = rateOf(stream);
+        this.schema = schema;
+        this.rate = rateOf(maxRate);
     }
 
     /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
     public static List<String> of(
-            QueryPlan plan, StreamDefinition stream, Redundancy copies, LongFunction<String> formatMs) {
-        StateEstimate estimate = new StateEstimate(plan, stream, formatMs);
+            QueryPlan plan, StreamSchema schema, long maxRate, Redundancy copies, LongFunction<String> formatMs) {
+        StateEstimate estimate = new StateEstimate(plan, schema, maxRate, formatMs);
         estimate.lines.add("for each of " + copies.voters() + " replicas"
                 + (copies.computing() < copies.voters()
                         ? " (only " + copies.computing() + " compute, and hold groups)"
                         : "")
-                + ", " + atRate(stream));
+                + ", " + atRate(maxRate));
         estimate.addOpenReadings();
         plan.globals().stream().map(GlobalWindow::of).distinct().forEach(estimate::addCounts);
         if (plan.keyed() != null) {
@@ -74,20 +74,20 @@ public final class StateEstimate {
 
     /** What a stream's {@code retain} takes. Its tasks' windows share those readings. */
     public static List<String> ofRetained(StreamDefinition stream, Redundancy copies, LongFunction<String> formatMs) {
-        double values = rateOf(stream) * stream.retainMs() / 1000 * storedColumns(stream.schema());
+        double values = rateOf(stream.maxRate()) * stream.retainMs() / 1000 * storedColumns(stream.schema());
         return List.of(
-                "for each of " + copies.voters() + " replicas, " + atRate(stream),
+                "for each of " + copies.voters() + " replicas, " + atRate(stream.maxRate()),
                 "  " + formatMs.apply(stream.retainMs()) + " of retained readings, which its tasks share: "
                         + size(values * BLOCK_BYTES_PER_READING_AND_COLUMN) + " of disk",
                 IF_NO_REPEATS + size(values * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk");
     }
 
-    private static double rateOf(StreamDefinition stream) {
-        return stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
+    private static double rateOf(long maxRate) {
+        return maxRate > 0 ? maxRate : ASSUMED_RATE;
     }
 
-    private static String atRate(StreamDefinition stream) {
-        return "at " + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
+    private static String atRate(long maxRate) {
+        return "at " + (maxRate > 0 ? "the max_rate of " + maxRate : "an assumed " + ASSUMED_RATE)
                 + " readings a second:";
     }
 

@@ -30,7 +30,7 @@ public record Explanation(
                 GraphLines.of(task, all, copies),
                 ManifestCompiler.explain(task, stream.schema()),
                 shares(task, declared, current),
-                StateEstimate.of(task.plan(), stream, copies, Durations::format),
+                StateEstimate.of(task.plan(), stream.schema(), RowRates.of(stream, all), copies, Durations::format),
                 Fallbacks.of(task, stream));
     }
 

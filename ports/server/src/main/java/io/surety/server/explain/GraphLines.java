@@ -73,7 +73,8 @@ final class GraphLines {
         StreamDefinition stream = named(all.streams(), StreamDefinition::name, part.stream());
         Stream.of(
                         ManifestCompiler.explain(part, stream.schema()),
-                        StateEstimate.of(part.plan(), stream, copies, Durations::format))
+                        StateEstimate.of(
+                                part.plan(), stream.schema(), RowRates.of(stream, all), copies, Durations::format))
                 .flatMap(List::stream)
                 .forEach(line -> lines.add(indent + line));
         draw(Source.stream(part.stream()), "", indent);

@@ -56,6 +56,28 @@ class ExplanationTest {
     }
 
     @Test
+    void aJoinKeepsItsStreamsRateAndATasksRowsHaveNone() throws IOException {
+        Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
+        String tasks = """
+                tables:
+                  homes: {columns: {since: TIMESTAMP, home: BIGINT, feeder: VARCHAR}, time: since, key: [home], lateness: 5s}
+                tasks:
+                  p95:
+                    sql: >
+                      SELECT h.feeder, PERCENTILE_DISC(0.95) WITHIN GROUP (ORDER BY r.load)
+                      FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' DAY) AS r
+                      JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home GROUP BY window_end, h.feeder
+                    contract: {ceiling: 1m}
+                  most:
+                    sql: SELECT home, MAX(plugs) FROM TUMBLE(TABLE outliers_1h, DESCRIPTOR(window_time), INTERVAL '1' HOUR) GROUP BY window_end, home
+                    contract: {ceiling: 1m, fallback: {inherit: true}}
+                """;
+
+        assertThat(explain("p95", tasks, voltline).state().getFirst()).contains("the max_rate of 600000");
+        assertThat(explain("most", tasks, voltline).state().getFirst()).contains("an assumed");
+    }
+
+    @Test
     void saysWhichFallbacksCanBeUsed() throws IOException {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).fallbacks())
                 .containsExactly("rank_error 0.001: usable", "min_coverage 0.75: usable");
