@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The record of contracts, refusals and nodes, through faults. */
@@ -319,7 +318,6 @@ class RecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a refusal is answered once one disk has it", withExceptions = AssertionError.class)
     void refusalsOutliveTheirNodesDisk() {
         start(1, "wall");
         long id = simulation.await(cluster.gateway(0).route("s")).id();
@@ -333,6 +331,27 @@ class RecordTest {
         assertThat(record(0, HOUR_END).streams())
                 .map(stream -> sum(stream.counts()))
                 .containsExactly(10L);
+    }
+
+    @Test
+    void theyCountOnceIfPowerFailsEverywhereWithOrWithoutTheirDisk() {
+        for (boolean returns : List.of(true, false)) {
+            start(1, "wall");
+            long id = simulation.await(cluster.gateway(0).route("s")).id();
+            run(5_000);
+            refuseTen(1, id);
+            simulation.runFor(100);
+            List.of(0, 1, 2).forEach(node -> cluster.machine(node).powerLoss());
+            if (!returns) {
+                cluster.machine(1).disk().wipe();
+            }
+            List.of(0, 1, 2).forEach(cluster::restart);
+            run(15_000);
+
+            assertThat(record(0, HOUR_END).streams())
+                    .map(stream -> sum(stream.counts()))
+                    .containsExactly(10L);
+        }
     }
 
     /** As a server does before it answers. */

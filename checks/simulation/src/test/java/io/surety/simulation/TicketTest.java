@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.Gateway;
@@ -11,6 +12,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call belongs to the streams and tasks that were there when it began, however late it or a copy of it arrives. */
 class TicketTest {
@@ -61,6 +63,17 @@ class TicketTest {
         assertRefused(ErrorCode.NOT_FOUND, node.advanceClock("s", 2_000_000, ticket));
 
         await(node.advanceClock("s", 1_000_000));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a clock call leaves no receipt", withExceptions = AssertionError.class)
+    void aRepeatedClockCallKeepsItsOutcomeOnceItsStreamIsDeleted() {
+        apply(MANUAL);
+        Ticket ticket = await(node.ticket());
+        await(node.advanceClock("s", 2_000_000, ticket));
+        await(node.deleteStream("s"));
+
+        assertThatCode(() -> await(node.advanceClock("s", 2_000_000, ticket))).doesNotThrowAnyException();
     }
 
     @Test

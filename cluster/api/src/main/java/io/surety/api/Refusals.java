@@ -59,7 +59,7 @@ public final class Refusals {
         saver = save;
     }
 
-    /** Completes once the counts so far would outlive this process. A sender is told of a refusal only then. */
+    /** Completes once the counts so far would outlive this process and its disk. A sender is told of a refusal only then. */
     public CompletableFuture<Boolean> saved() {
         return saver.get();
     }

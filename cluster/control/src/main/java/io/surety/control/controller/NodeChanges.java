@@ -24,6 +24,9 @@ final class NodeChanges {
     final List<NodeEvent> events = new ArrayList<>();
 
     private final SortedMap<Refusals.Kind, Refusals.Count> refused = new TreeMap<>();
+    /** Copies of runs that were too short for the record to see. */
+    private final Map<String, NodeRun.Ended> unseen = new TreeMap<>();
+
     private final Map<String, NodeState> recorded;
     private final ClusterMap map;
     private final long nowMs;
@@ -38,10 +41,34 @@ final class NodeChanges {
         });
     }
 
+    /** Takes what a neighbour has stored of a node's run. Call it before {@link #noteRun}. */
+    void noteCopy(String node, NodeRun.Ended run) {
+        NodeState before = stateOf(node);
+        if (before != null && run.generation() > before.generation()) {
+            unseen.put(node, run);
+        }
+        if (before != null && before.generation() == run.generation() && !removed.contains(node)) {
+            SortedMap<Refusals.Kind, Long> totals = noteRefusals(before.refused(), ofKnownStreams(run.refusals()));
+            if (!totals.equals(before.refused())) {
+                changed.put(node, new NodeState(run.generation(), before.answering(), before.lastEventAtMs(), totals));
+            }
+        }
+    }
+
+    private @Nullable NodeState stateOf(String node) {
+        return changed.getOrDefault(node, recorded.get(node));
+    }
+
     void noteRun(String node, NodeRun run) {
-        NodeState before = recorded.get(node);
+        NodeState before = stateOf(node);
         if (before == null || before.generation() != run.generation()) {
             noteEarlierRuns(before, run.earlier());
+            NodeRun.Ended copy = unseen.get(node);
+            if (copy != null
+                    && copy.generation() < run.generation()
+                    && run.earlier().stream().noneMatch(own -> own.generation() == copy.generation())) {
+                noteRefusals(Map.of(), ofKnownStreams(copy.refusals()));
+            }
             // The node's own clock may be wrong.
             events.add(
                     new NodeEvent(Math.min(run.startedAtMs(), nowMs), node, before == null ? "started" : "restarted"));
@@ -68,11 +95,7 @@ final class NodeChanges {
         for (NodeRun.Ended run : earlier) {
             // After a crash loop, or on an empty or old disk, only their generations show which runs are new.
             reached |= last != null && !hasLast && run.generation() > last.generation();
-            // What was taken for a stream that is long gone has been forgotten.
-            List<Refusals.Count> counts = run.refusals().stream()
-                    .filter(count -> count.kind().streamId() == Refusals.NO_STREAM
-                            || nameOf(count).isPresent())
-                    .toList();
+            List<Refusals.Count> counts = ofKnownStreams(run.refusals());
             if (reached) {
                 noteRefusals(Map.of(), counts);
             } else if (last != null && run.generation() == last.generation()) {
@@ -82,9 +105,19 @@ final class NodeChanges {
         }
     }
 
-    /** Returns a run's new totals. */
+    /** What was taken for a stream that is long gone has been forgotten. */
+    private List<Refusals.Count> ofKnownStreams(List<Refusals.Count> counts) {
+        return counts.stream().filter(count -> isKnown(count.kind())).toList();
+    }
+
+    private boolean isKnown(Refusals.Kind kind) {
+        return kind.streamId() == Refusals.NO_STREAM || nameOf(kind).isPresent();
+    }
+
+    /** Returns a run's new totals. The counts may be older than those that were taken. */
     private SortedMap<Refusals.Kind, Long> noteRefusals(Map<Refusals.Kind, Long> taken, List<Refusals.Count> counts) {
-        SortedMap<Refusals.Kind, Long> totals = new TreeMap<>();
+        SortedMap<Refusals.Kind, Long> totals = new TreeMap<>(taken);
+        totals.keySet().removeIf(kind -> !isKnown(kind));
         for (Refusals.Count count : counts) {
             long counted = taken.getOrDefault(count.kind(), 0L);
             totals.put(count.kind(), Math.max(counted, count.count()));
@@ -99,7 +132,7 @@ final class NodeChanges {
     }
 
     void noteAnswering(String node, boolean answering, long sinceMs) {
-        NodeState before = changed.getOrDefault(node, recorded.get(node));
+        NodeState before = stateOf(node);
         if (before != null && before.answering() != answering) {
             changed.put(node, new NodeState(before.generation(), answering, before.lastEventAtMs(), before.refused()));
             events.add(new NodeEvent(sinceMs, node, answering ? "answers again" : "stopped answering"));
@@ -110,15 +143,15 @@ final class NodeChanges {
         return refused.values().stream().map(this::addition).toList();
     }
 
-    private Optional<String> nameOf(Refusals.Count count) {
-        long id = count.kind().streamId();
+    private Optional<String> nameOf(Refusals.Kind kind) {
+        long id = kind.streamId();
         return map.stream(id)
                 .map(StreamEntry::name)
                 .or(() -> Optional.ofNullable(map.history().deletedNames().get(id)));
     }
 
     private Entry.Addition addition(Refusals.Count count) {
-        Optional<String> name = nameOf(count);
+        Optional<String> name = nameOf(count.kind());
         return new Entry.Addition(
                 Subject.ofStream(name.orElse(""), count.kind().unit()),
                 name.isPresent() ? count.kind().streamId() : Refusals.NO_STREAM,

@@ -170,6 +170,11 @@ final class Recorder {
         NodeChanges nodes = new NodeChanges(
                 replica.machine().history().nodes(), replica.state().map(), nowMs);
         if (nowMs != ClusterClock.UNKNOWN && links.peers().hasMajority()) {
+            if (countsDue) {
+                runs.values().stream()
+                        .flatMap(run -> run.copies().stream())
+                        .forEach(copy -> nodes.noteCopy(copy.node(), copy.run()));
+            }
             replica.state().map().nodes().stream().map(NodeAddress::id).forEach(node -> lookAt(node, nodes, nowMs));
             if ((countsDue || !nodes.events.isEmpty()) && commit(nodes, nowMs, goOn)) {
                 return;

@@ -41,7 +41,8 @@ public final class Witness {
         this.refusals = refusals;
         this.members = members;
         this.startedAtMs = links.platform().clock().wallMs();
-        this.file = new RefusalFile(links.platform(), refusals, this::generation);
+        this.file = new RefusalFile(links.platform(), this::counts);
+        RefusalCopier copier = new RefusalCopier(links, file, this::counts);
         this.absences = new Absences(links);
         links.rpc().serve(RECORDED, generation -> {
             if (generation == reportedAs) {
@@ -49,7 +50,8 @@ public final class Witness {
             }
             return CompletableFuture.completedFuture(true);
         });
-        refusals.saveWith(() -> Async.call(links.platform().mainLoop(), file::save));
+        refusals.saveWith(() -> Async.call(
+                links.platform().mainLoop(), () -> file.save().thenCombine(copier.copy(), Boolean::logicalAnd)));
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
     }
 
@@ -59,7 +61,12 @@ public final class Witness {
 
     public NodeRun report() {
         reportedAs = generation();
-        return new NodeRun(reportedAs, startedAtMs, refusals.countsToRecord(), List.copyOf(events), file.earlier());
+        return new NodeRun(
+                reportedAs, startedAtMs, refusals.countsToRecord(), List.copyOf(events), file.earlier(), file.copies());
+    }
+
+    private NodeRun.Ended counts() {
+        return new NodeRun.Ended(generation(), refusals.countsToRecord());
     }
 
     /** It can be raised until the node joins, but a run that the record may have seen must keep its name. */
