@@ -48,6 +48,9 @@ final class FakeResults implements ResultSource {
     final List<String> reads = new CopyOnWriteArrayList<>();
     final AtomicLong taskId = new AtomicLong();
     volatile long lastWithRows = NEWEST;
+    /** If not, every task began with the results that it has. */
+    volatile boolean hasLostResults = true;
+
     volatile boolean dropsLines;
     volatile Runnable beforeRead = () -> {};
     final Semaphore stuckReads = new Semaphore(0);
@@ -64,7 +67,9 @@ final class FakeResults implements ResultSource {
 
     @Override
     public void requireRetained(Task task, long from) {
-        if (from < OLDEST && !List.of(KEPT.name(), OLDER.name()).contains(task.name())) {
+        if (hasLostResults
+                && from < OLDEST
+                && !List.of(KEPT.name(), OLDER.name()).contains(task.name())) {
             throw SqlState.GONE.because("no longer retained");
         }
     }

@@ -203,4 +203,15 @@ class SessionsTest extends Fixture {
         ask("SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE");
         assertThat(ask("select to_timestamp(0)")).containsExactly("1970-01-01 00:00:00+00");
     }
+
+    @Test
+    void aTimeoutPastTheLimitIsNeverPromised() throws SQLException {
+        ask("set statement_timeout = '30s'");
+        refused("set statement_timeout = 30001", "22023");
+        refused("set statement_timeout = '5min'", "22023");
+        assertThat(ask("show statement_timeout")).containsExactly("30s");
+
+        connection = connect("options=-c%20statement_timeout=5min");
+        assertThat(ask("show statement_timeout")).containsExactly("30000ms");
+    }
 }

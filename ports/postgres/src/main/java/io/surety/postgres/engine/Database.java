@@ -19,34 +19,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** The tasks as tables, for one query at a time. */
 public final class Database implements AutoCloseable {
     /** DuckDB holds an answer outside its limit on memory. */
     static final int MAX_ROWS = 1_000_000;
 
-    private static final Pattern NEWEST = Pattern.compile(
-            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
-    private static final Pattern COMMON_TABLE =
-            Pattern.compile("([\\w\"]++) ?(?:\\([^()]*+\\) ?)?as ?(?:not )?(?:materialized ?)?\\(");
-    private static final Pattern COMMON_QUERY =
-            Pattern.compile("\\bas ?(?:materialized ?)?(?=\\([( ]*+(?:select|with|values|from|table)\\b)");
     private static final Pattern NAMED_AFTER =
             Pattern.compile("(?s)(?:CAST\\()*+(?:\\w+\\.)?\"?([a-z_]\\w*?)(?:_star)?\"?(?:(?:\\(| AS ).*\\))?");
 
     private final Sandbox sandbox = new Sandbox();
     private final Catalog catalog = new Catalog(sandbox);
-    private final Picks picks = new Picks();
-    private final Frames frames = new Frames();
-    private final Compared compared = new Compared();
-    private final Kept kept = new Kept();
+    private final Expiry expiry = new Expiry(sandbox, catalog);
     private Map<String, String> settings = Map.of();
     private @Nullable Reading reading;
 
@@ -59,10 +47,6 @@ public final class Database implements AutoCloseable {
 
     public Database() throws SQLException {
         new ResultsFunction(catalog, () -> Objects.requireNonNull(reading)).register(sandbox.connection());
-        picks.register(sandbox.connection());
-        frames.register(sandbox.connection());
-        compared.register(sandbox.connection());
-        kept.register(sandbox.connection());
         Floats.register(sandbox.connection());
         catalog.create(settings);
     }
@@ -123,101 +107,20 @@ public final class Database implements AutoCloseable {
         List<Field> fields = fields(query);
         answer.begin(fields);
         Reading reads = Objects.requireNonNull(reading);
-        String code = "from (" + withNewest(query, reads) + ") limit " + (MAX_ROWS + 1);
+        String code = "from (" + Newest.spelledOutIn(query, catalog, reads) + ") limit " + (MAX_ROWS + 1);
         String written = sandbox.checked(new SqlText(code, query.quoted()));
         String sql = Repairs.of(written, sandbox);
-        List<JsonNode> plans;
-        boolean inDoubt;
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
             Mismatches.refuseIn(sandbox.plans(written, false));
-            plans = plansOf(SqlText.of(sql));
-            Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
-            wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
-            inDoubt = doubt(wanted, reads).isPresent();
-            if (inDoubt) {
-                String marked = compared.markedIn(sql, sandbox);
-                String numbered = Frames.numberedIn(marked, sandbox);
-                plans = numbered.equals(sql) ? plans : plansOf(SqlText.of(numbered));
-                plans.forEach(Compared::unwrapIn);
-                List<Operator> steps = plans.stream()
-                        .flatMap(plan -> new Operator(plan, null, tasks(reads), Evidence.NONE).steps())
-                        .toList();
-                kept.expect(steps.stream().flatMap(Latest::of).toList());
-                sql = picks.notedIn(frames.notedIn(marked, steps, sandbox), Ranks.lastKeptIn(plans), sandbox);
-            }
-            if (sandbox.prepared(sql, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
+            if (expiry.answer(sql, reads, settings, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
                         "an answer may have " + MAX_ROWS + " rows: ask for fewer slides or keys");
             }
         } finally {
             sandbox.execute("ROLLBACK");
         }
-        if (inDoubt) {
-            doubt(wanted(plans, reads, new Trials(sandbox, picks, frames, compared, kept, reads)), reads)
-                    .ifPresent(refusal -> {
-                        throw refusal;
-                    });
-        }
-    }
-
-    /** Plans that read the same rows as the query, and show what it asks of them. */
-    private List<JsonNode> plansOf(SqlText query) throws SQLException {
-        // DuckDB makes an aggregate of a filter on row_number, where Ranks cannot find it.
-        String ranked = query.code().replaceAll("\\brow_number ?\\( ?\\)", "rank()");
-        List<JsonNode> plans =
-                new ArrayList<>(sandbox.plans(query.spell(ranked), true).values());
-        // A common table that is used twice runs once, which hides the range that each use asks for.
-        String inlined = COMMON_QUERY.matcher(ranked).replaceAll("as not materialized ");
-        if (!inlined.equals(ranked)) {
-            plans.addAll(sandbox.plans(query.spell(inlined), true).values());
-        }
-        return plans;
-    }
-
-    private TaskTable table(String task) {
-        return catalog.table(task).orElseThrow();
-    }
-
-    private Map<String, List<Box>> wanted(List<JsonNode> plans, Reading reads, Evidence evidence) {
-        return PlanFilters.wanted(plans, tasks(reads), evidence);
-    }
-
-    private Operator.Tasks tasks(Reading reads) {
-        return new Operator.Tasks(
-                task -> reads.newestWithRows(table(task)),
-                reads::oldestRead,
-                task -> table(task).key());
-    }
-
-    private Optional<SqlFailure> doubt(Map<String, List<Box>> wanted, Reading reads) {
-        return wanted.entrySet().stream()
-                .flatMap(task -> reads.doubt(table(task.getKey()), task.getValue()).stream())
-                .findFirst();
-    }
-
-    /** The usual way to ask for the newest result would read all of them, twice. */
-    private String withNewest(SqlText query, Reading reads) {
-        return NEWEST.matcher(query.code()).replaceAll(found -> {
-            String task = query.plain(found.group(1));
-            boolean isTask = catalog.table(task).isPresent()
-                    && COMMON_TABLE
-                            .matcher(query.code())
-                            .results()
-                            .noneMatch(common -> query.plain(common.group(1)).equalsIgnoreCase(task));
-            OptionalLong newest =
-                    isTask ? reads.newestWithRows(catalog.table(task).orElseThrow()) : OptionalLong.empty();
-            if (newest.isEmpty()) {
-                return "$0";
-            }
-            // Only as a bare constant is it folded into a filter.
-            boolean compared = query.code()
-                    .substring(Math.max(0, found.start() - 12), found.start())
-                    .matches(".*([=<>]|\\bbetween|\\band) ?\\( ?");
-            String time = "to_timestamp(" + newest.getAsLong() + ")";
-            return compared ? time : "$0 where window_end = " + time;
-        });
     }
 
     private static int copy(PreparedStatement statement, List<Field> fields, Rows answer) throws SQLException {

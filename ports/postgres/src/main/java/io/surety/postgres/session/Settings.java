@@ -62,15 +62,24 @@ final class Settings {
         Pattern.compile("(?:-c ?|--)(\\w+)=(\\S+)")
                 .matcher(startup.getOrDefault("options", ""))
                 .results()
-                .forEach(option -> set(option.group(1), option.group(2)));
+                .forEach(option -> setAtStart(option.group(1), option.group(2)));
         startup.forEach((name, value) -> {
             if (values.containsKey(name)) {
-                set(name, value);
+                setAtStart(name, value);
             }
         });
         values.put("session_authorization", startup.getOrDefault("user", "surety"));
         values.put("database", startup.getOrDefault("database", "surety"));
         initial = all();
+    }
+
+    /** An error would keep the client out, so a longer timeout is lowered, as SHOW then says. */
+    private void setAtStart(String name, String value) {
+        set(name, isLongTimeout(name, value) ? MAX_TIMEOUT_MS + "ms" : value);
+    }
+
+    private boolean isLongTimeout(String name, String value) {
+        return spelling(name).equals("statement_timeout") && millis(value) > MAX_TIMEOUT_MS;
     }
 
     Map<String, String> all() {
@@ -93,8 +102,9 @@ final class Settings {
         String known = spelling(name);
         if (value.length() > MAX_VALUE_CHARS) {
             throw SqlState.BAD_VALUE.because("the value of " + known + " is too long");
-        } else if (known.equals("statement_timeout")) {
-            var _ = millis(value);
+        } else if (isLongTimeout(name, value)) {
+            throw SqlState.BAD_VALUE.because(
+                    "a query may take " + MAX_TIMEOUT_MS / 1000 + " s, so statement_timeout cannot be " + value);
         }
         if (DEFAULTS.containsKey(known)) {
             values.put(known, known.equals("TimeZone") ? zoneNamed(value) : value);
@@ -115,7 +125,7 @@ final class Settings {
 
     long timeoutMs() {
         long asked = millis(get("statement_timeout"));
-        return asked == 0 ? MAX_TIMEOUT_MS : Math.min(asked, MAX_TIMEOUT_MS);
+        return asked == 0 ? MAX_TIMEOUT_MS : asked;
     }
 
     private static long millis(String timeout) {

@@ -1,0 +1,36 @@
+package io.surety.postgres.engine;
+
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** Puts a task's newest time in place of the usual way to ask for it, which would read all results, twice. */
+final class Newest {
+    private static final Pattern NEWEST = Pattern.compile(
+            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
+    private static final Pattern COMMON_TABLE =
+            Pattern.compile("([\\w\"]++) ?(?:\\([^()]*+\\) ?)?as ?(?:not )?(?:materialized ?)?\\(");
+
+    private Newest() {}
+
+    static String spelledOutIn(SqlText query, Catalog catalog, Reading reads) {
+        return NEWEST.matcher(query.code()).replaceAll(found -> {
+            String task = query.plain(found.group(1));
+            boolean isTask = catalog.table(task).isPresent()
+                    && COMMON_TABLE
+                            .matcher(query.code())
+                            .results()
+                            .noneMatch(common -> query.plain(common.group(1)).equalsIgnoreCase(task));
+            OptionalLong newest =
+                    isTask ? reads.newestWithRows(catalog.table(task).orElseThrow()) : OptionalLong.empty();
+            if (newest.isEmpty()) {
+                return "$0";
+            }
+            // Only as a bare constant is it folded into a filter.
+            boolean compared = query.code()
+                    .substring(Math.max(0, found.start() - 12), found.start())
+                    .matches(".*([=<>]|\\bbetween|\\band) ?\\( ?");
+            String time = "to_timestamp(" + newest.getAsLong() + ")";
+            return compared ? time : "$0 where window_end = " + time;
+        });
+    }
+}
