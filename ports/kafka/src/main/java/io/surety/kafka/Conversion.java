@@ -1,109 +1,91 @@
 package io.surety.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
-import io.surety.protocol.StreamSchema;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
+import io.surety.server.text.Decoding;
 import io.surety.server.text.TextReader;
-import java.math.BigDecimal;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.apache.kafka.connect.data.Schema;
-import org.apache.kafka.connect.data.Struct;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Holds what a converter and transforms made of a record against the record's own bytes. */
+/** What the converters and transforms made of one record, with the few checks that only its columns allow. */
 final class Conversion {
-    private static final int MAX_NAMED = 4;
+    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+(E-?\\d+)?)?");
 
-    private Conversion() {}
+    private final SinkRecord record;
+    private final RecordText.Form form;
+    private @Nullable Set<String> respelt;
 
-    /** The record's readings, or null for a tombstone. Throws if its own bytes show that some were lost or changed. */
-    static @Nullable RecordText textOf(
-            SinkRecord record, RecordText.Form form, StreamSchema stream, Defaults defaults) {
-        Object value = record.value();
-        byte[] bytes = Originals.valueOf(record);
-        if (value != null) {
-            RecordText text = RecordText.of(value, record.valueSchema(), form.format(), defaults);
-            return checked(
-                    text,
-                    value,
-                    record.valueSchema(),
-                    bytes,
-                    form.stages().value(),
-                    form.stages(),
-                    stream,
-                    new Trial(record, form.rerun()));
-        }
-        OwnJson own = OwnJson.of(bytes, form.stages().value().parsing());
-        if (own != null && (own.hasMore() || !form.stages().meantNull(own))) {
-            throw refusal("the record is no tombstone, but its converter or a transform left it with no value. To"
-                    + " delete a key, the field that is extracted must be there, and null");
-        } else if (own != null && form.stages().takesKeyFromValue()) {
-            requireFit(
-                    own,
-                    own.misfits(),
-                    null,
-                    stream.keyColumns().stream().map(stream.columns()::get).toList(),
-                    form.stages(),
-                    stream,
-                    new Trial(record, Rerun.NONE));
-        }
-        return null;
+    Conversion(SinkRecord record, RecordText.Form form) {
+        this.record = record;
+        this.form = form;
     }
 
-    /** The text of a converted key or value, or its own bytes if they were only parsed. */
-    static RecordText checked(
-            RecordText text,
-            Object converted,
-            @Nullable Schema schema,
-            byte @Nullable [] bytes,
-            Stages.Side side,
-            Stages stages,
-            StreamSchema stream,
-            Trial trial) {
-        OwnJson own = bytes == null || side.parsing().kind() == Parsing.Kind.PLAIN || isVerbatim(converted, bytes)
-                ? null
-                : OwnJson.of(bytes, side.parsing());
-        if (bytes == null || own == null) {
+    /** The record's readings, or null for a tombstone. Throws if it only looks like one. */
+    @Nullable
+    RecordText text() {
+        if (record.value() != null) {
+            RecordText text = RecordText.of(record.value(), record.valueSchema(), form.format());
             return isObjectOverLines(text)
                     ? new RecordText(text.format(), JsonText.firstOnOneLine(text.bytes()))
                     : text;
         }
-        // Another maker's converter may read JSON as JsonConverter does, or in a way of its own.
-        boolean known = side.parsing().kind() == Parsing.Kind.JSON;
-        OwnJson made = known ? null : OwnJson.of(text.bytes(), Parsing.PLAIN);
-        boolean onlyParsed =
-                known || (side.transformed() ? !(converted instanceof List) : made != null && own.isParsedAs(made));
-        if (onlyParsed
-                && !side.transformed()
-                && schema == null
-                && !own.hasSchema()
-                && !own.payload().isString()) {
-            return new RecordText(TextReader.Format.NDJSON, own.hasMore() ? bytes : JsonText.firstOnOneLine(bytes));
-        } else if (own.hasMore() && (onlyParsed || converted instanceof Map || converted instanceof Struct)) {
-            throw refusal("the converter reads only a record's first JSON value, and this has more: use"
-                    + " ByteArrayConverter, or a record for each");
+        OwnJson own = ownValue();
+        if (own != null && (own.hasMore() || !form.stages().meantNull(own))) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    "the record is no tombstone, but its converter or a transform left it with no value. To delete a"
+                            + " key, the field that is extracted must be there, and null");
         }
-        requireFit(own, misfitsNotKeptIn(made, own), text.bytes(), stream.columns(), stages, stream, trial);
-        return text;
+        return null;
     }
 
-    /** Another maker's converter may keep a number that JsonConverter would cast. */
-    private static List<OwnJson.Value> misfitsNotKeptIn(@Nullable OwnJson made, OwnJson own) {
-        if (made == null || own.hasSchema()) {
-            return own.misfits();
+    /** Why one of its rows may have another text than was sent, or null. */
+    @Nullable
+    String problemWith(ReadingBatch rows, int row) {
+        for (int column : rows.schema().textColumns()) {
+            String text = rows.strings(column)[row];
+            String problem = text == null ? null : problemWith(text);
+            if (problem != null) {
+                return "column %s: %s, or use ByteArrayConverter"
+                        .formatted(rows.schema().columns().get(column).name(), problem);
+            }
         }
-        Set<String> kept = made.values().stream().map(OwnJson.Value::sentText).collect(Collectors.toSet());
-        return own.misfits().stream()
-                .filter(misfit -> !kept.contains(misfit.sentText()))
-                .toList();
+        return null;
+    }
+
+    private @Nullable String problemWith(String text) {
+        if (!(record.value() instanceof byte[]) && Decoding.mayHaveLostBytes(text)) {
+            return "has U+FFFD, which the converter may have put for bytes that are not text: send UTF-8";
+        }
+        Parsing.Kind kind = form.stages().value().kind();
+        boolean parsesFloats = kind == Parsing.Kind.UNKNOWN
+                || (kind == Parsing.Kind.JSON && form.stages().transformed());
+        return parsesFloats && NUMBER.matcher(text).matches() && respelt().contains(text)
+                ? "has " + text + ", which is the converter's spelling of a number that was sent otherwise: quote it"
+                : null;
+    }
+
+    /** The converter's spellings of numbers that were sent with another, as 2.1 is of 2.10. */
+    private Set<String> respelt() {
+        if (respelt == null) {
+            respelt = new HashSet<>();
+            OwnJson own = ownValue();
+            for (Leaf leaf : own == null ? List.<Leaf>of() : own.leaves()) {
+                if (leaf.fits() && !leaf.isKept()) {
+                    respelt.add(String.valueOf(leaf.made()));
+                }
+            }
+        }
+        return respelt;
+    }
+
+    private @Nullable OwnJson ownValue() {
+        return OwnJson.of(Originals.valueOf(record), form.stages().value());
     }
 
     /** A reader of lines cannot look ahead, and takes an unindented object inside another for the next row. */
@@ -116,75 +98,5 @@ final class Conversion {
             }
         }
         return false;
-    }
-
-    private static boolean isVerbatim(Object value, byte[] bytes) {
-        return value instanceof byte[] given
-                ? Arrays.equals(given, bytes)
-                : value instanceof String text && text.equals(new String(bytes, UTF_8));
-    }
-
-    /** A misfit in a field that the stream ignores does no harm. */
-    private static void requireFit(
-            OwnJson own,
-            List<OwnJson.Value> misfits,
-            byte @Nullable [] result,
-            List<Column> columns,
-            Stages stages,
-            StreamSchema stream,
-            Trial trial) {
-        if (misfits.isEmpty()) {
-            return;
-        }
-        Origins origins = new Origins(own, result, stages);
-        for (Column column : columns) {
-            List<OwnJson.Value> suspects = misfits.stream()
-                    .filter(origins.of(column.name()))
-                    .filter(misfit -> wouldHarm(misfit, column, stream))
-                    .toList();
-            for (List<OwnJson.Value> group : Trial.groupsOf(suspects)) {
-                if (!trial.leaves(own, group, column.name(), origins)) {
-                    throw misread(group, "");
-                }
-            }
-        }
-        List<String> computed = columns.stream()
-                .map(Column::name)
-                .filter(column -> !origins.untracedIn(column).isEmpty())
-                .toList();
-        // Nothing tells whether a float's last digits matter once a transform has worked on it.
-        List<OwnJson.Value> cast =
-                misfits.stream().filter(misfit -> misfit.rounding() == null).toList();
-        for (List<OwnJson.Value> group : Trial.groupsOf(cast)) {
-            switch (trial.effectOf(own, group, computed, origins)) {
-                case HARMLESS -> {}
-                case MOVES_A_COLUMN -> throw misread(group, "");
-                case UNKNOWN -> throw misread(group, ". A column may depend on that, and " + Rerun.FAILURE);
-            }
-        }
-    }
-
-    private static SuretyException misread(List<OwnJson.Value> group, String remark) {
-        String named = group.stream()
-                .limit(MAX_NAMED)
-                .map(misfit -> "%.60s in the field %.60s as %s"
-                        .formatted(misfit.sent(), misfit.place().field(), misfit.made()))
-                .collect(Collectors.joining(", ", "", group.size() > MAX_NAMED ? ", and so on" : ""));
-        return refusal("the converter reads " + named + remark + ": use ByteArrayConverter, or a type that fits");
-    }
-
-    /** The loss of digits that the column would drop does no harm. */
-    private static boolean wouldHarm(OwnJson.Value misfit, Column column, StreamSchema stream) {
-        BigDecimal rounding = misfit.rounding();
-        double resolution = switch (column.type().kind()) {
-            case VARCHAR -> 0;
-            case TIMESTAMP -> 1e6 / stream.timeUnitNanos();
-            default -> Math.pow(10, -column.type().scale());
-        };
-        return rounding == null || rounding.doubleValue() >= resolution / 2;
-    }
-
-    private static SuretyException refusal(String reason) {
-        return new SuretyException(ErrorCode.BAD_REQUEST, reason);
     }
 }

@@ -7,7 +7,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
-import io.surety.server.text.Decoding;
 import io.surety.server.text.Messages;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +27,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.jspecify.annotations.Nullable;
 
 /** The records of one put, and of any that it absorbs, until each reading has a verdict and each refusal has been recorded. */
 final class Delivery {
@@ -247,9 +245,8 @@ final class Delivery {
 
     private void read(int index, RecordText.Form form, Messages messages) {
         try {
-            Defaults defaults = new Defaults(records.get(index), form.stages(), form.rerun());
-            Object value = records.get(index).value();
-            RecordText text = Conversion.textOf(records.get(index), form, readings.schema(), defaults);
+            Conversion conversion = new Conversion(records.get(index), form);
+            RecordText text = conversion.text();
             if (text == null) {
                 if (!readings.schema().ofTable()) {
                     // A tombstone means nothing to a stream.
@@ -258,30 +255,21 @@ final class Delivery {
                 text = Tombstone.rowOf(records.get(index), readings.schema(), form.stages());
             }
             bytes += text.bytes().length;
-            if (defaults.inDoubt(readings.schema())) {
-                refuse(index, "invalid: a value may or may not be null" + defaults.remark());
-                return;
-            }
             Chunk chunk = messages.read(text.format(), text.bytes(), Integer.MAX_VALUE);
             if (chunk.rows() == 0) {
                 refuse(index, "invalid: the value holds no reading");
             }
-            chunk.invalid()
-                    .forEach(run -> refuse(index, run.first(), Verdict.INVALID, run.detail() + defaults.remark()));
+            String remark = chunk.invalid().isEmpty() ? "" : Doubt.remarkOn(text);
+            chunk.invalid().forEach(run -> refuse(index, run.first(), Verdict.INVALID, run.detail() + remark));
             int size = readings.size() + chunk.readings().size();
             if (size > recordOf.length) {
                 recordOf = Arrays.copyOf(recordOf, 2 * size);
                 rowOf = Arrays.copyOf(rowOf, 2 * size);
             }
             for (int reading = 0; reading < chunk.readings().size(); reading++) {
-                String garbled = value instanceof byte[] ? null : garbledColumn(chunk.readings(), reading);
-                if (garbled != null) {
-                    refuse(
-                            index,
-                            chunk.rowOfReading()[reading],
-                            Verdict.INVALID,
-                            "column " + garbled
-                                    + ": has U+FFFD, which the converter may have put for bytes that are not text: use ByteArrayConverter");
+                String problem = conversion.problemWith(chunk.readings(), reading);
+                if (problem != null) {
+                    refuse(index, chunk.rowOfReading()[reading], Verdict.INVALID, problem);
                     continue;
                 }
                 recordOf[readings.size()] = index;
@@ -294,15 +282,6 @@ final class Delivery {
             // The same record would fail again at every restart, and hold up all that follow it.
             refuse(index, "invalid: the value cannot be read: " + defect);
         }
-    }
-
-    private static @Nullable String garbledColumn(ReadingBatch batch, int row) {
-        for (int column : batch.schema().textColumns()) {
-            if (Decoding.mayHaveLostBytes(batch.strings(column)[row])) {
-                return batch.schema().columns().get(column).name();
-            }
-        }
-        return null;
     }
 
     private void write(Letter letter, DeadLetters deadLetters) {

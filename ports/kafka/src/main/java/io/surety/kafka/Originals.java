@@ -17,10 +17,11 @@ final class Originals {
     private static final ClassValue<Optional<Access>> ACCESS = new ClassValue<>() {
         @Override
         protected Optional<Access> computeValue(Class<?> type) {
-            return Optional.ofNullable(Internals.orWarn("a schema's default can pass for a measured value", () -> {
-                Method context = type.getMethod("context");
-                return new Access(context, context.getReturnType().getMethod("original"));
-            }));
+            return Optional.ofNullable(Internals.orWarn(
+                    "a record that a transform leaves empty passes for a tombstone", () -> {
+                        Method context = type.getMethod("context");
+                        return new Access(context, context.getReturnType().getMethod("original"));
+                    }));
         }
     };
 
@@ -30,20 +31,6 @@ final class Originals {
     static byte @Nullable [] valueOf(SinkRecord record) {
         return ACCESS.get(record.getClass())
                 .map(access -> (byte[]) originalOf(record, access).value())
-                .orElse(null);
-    }
-
-    /** Null if it is not to be had. */
-    static byte @Nullable [] keyOf(SinkRecord record) {
-        return ACCESS.get(record.getClass())
-                .map(access -> (byte[]) originalOf(record, access).key())
-                .orElse(null);
-    }
-
-    /** Null if it is not to be had. */
-    static @Nullable ConsumerRecord<?, ?> of(SinkRecord record) {
-        return ACCESS.get(record.getClass())
-                .map(access -> originalOf(record, access))
                 .orElse(null);
     }
 

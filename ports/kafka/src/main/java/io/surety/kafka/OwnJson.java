@@ -1,71 +1,31 @@
 package io.surety.kafka;
 
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.POJONode;
+import tools.jackson.databind.util.RawValue;
 
 /**
- * A key or value as Kafka has it, if that is JSON. It shows what JsonConverter and transforms lose without a word.
+ * A key or value as Kafka has it, if that is JSON, with its numbers spelt as they were sent.
  *
- * @param whole the payload, or its envelope
- * @param schema in JsonConverter's form; missing if that converter is given none
+ * @param envelope its schema and payload, in JsonConverter's form
+ * @param enveloped whether it was sent so
  * @param hasMore whether anything follows the first JSON value, which is all that the converter reads
  */
-record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMore) {
-    private static final JsonMapper EXACT = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
-
-    /**
-     * A field, and those around it.
-     *
-     * @param field empty for the whole value
-     */
-    record Place(String field, @Nullable Place outer) {
-        boolean allFieldsAre(Predicate<String> fitting) {
-            return fitting.test(field) && (outer == null || outer.allFieldsAre(fitting));
-        }
-    }
-
-    /** A single value, and what the converter makes of it. */
-    record Value(Place place, JsonNode sent, @Nullable Object made) {
-        String sentText() {
-            return sent.isString() ? sent.asString() : sent.toString();
-        }
-
-        String madeText() {
-            return made instanceof JsonNode node && node.isString() ? node.asString() : String.valueOf(made);
-        }
-
-        /** How far off it is, if it was only rounded to a float or double. */
-        @Nullable
-        BigDecimal rounding() {
-            return (made instanceof Double || made instanceof Float)
-                            && sent.isNumber()
-                            && Double.isFinite(((Number) made).doubleValue())
-                    ? new BigDecimal(made.toString())
-                            .subtract(sent.decimalValue(), MathContext.DECIMAL64)
-                            .abs()
-                    : null;
-        }
-    }
+record OwnJson(ObjectNode envelope, boolean enveloped, boolean hasMore) {
+    static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     /** Null if only its converter can read it. */
     static @Nullable OwnJson of(byte @Nullable [] bytes, Parsing parsing) {
@@ -74,21 +34,59 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
         if (bytes == null || (mayBeBinary && bytes.length > 0 && bytes[0] == 0)) {
             return null;
         }
-        try (JsonParser parser = EXACT.createParser(bytes)) {
-            JsonNode first = parser.nextToken() == null ? MissingNode.getInstance() : EXACT.readTree(parser);
+        try (JsonParser parser = JsonMapper.shared().createParser(bytes)) {
+            JsonNode first = parser.nextToken() == null ? NODES.missingNode() : read(parser);
             boolean hasMore = !(first.isContainer()
                             && isPadding(bytes, parser.currentLocation().getByteOffset()))
                     && hasMore(parser);
-            if (parsing.envelopes() && first.has("schema") && first.has("payload")) {
-                return new OwnJson(first, first.path("schema"), first.path("payload"), hasMore);
+            if (parsing.envelopes() && first instanceof ObjectNode sent && sent.has("schema") && sent.has("payload")) {
+                return new OwnJson(sent, true, hasMore);
             }
             // Binary data may begin as a number or a text does by chance.
-            boolean hasFields =
-                    !(first.isArray() ? first.path(0) : first).propertyNames().isEmpty();
-            return mayBeBinary && !hasFields && hasMore ? null : new OwnJson(first, parsing.schema(), first, hasMore);
+            if (mayBeBinary
+                    && hasMore
+                    && (first.isArray() ? first.path(0) : first).propertyNames().isEmpty()) {
+                return null;
+            }
+            ObjectNode envelope = NODES.objectNode()
+                    .set(
+                            "schema",
+                            parsing.schema().isObject() ? parsing.schema().deepCopy() : NODES.nullNode());
+            return new OwnJson(envelope.set("payload", first), false, hasMore);
         } catch (JacksonException _) {
             return null;
         }
+    }
+
+    private static JsonNode read(JsonParser parser) {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = NODES.objectNode();
+                for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                    parser.nextToken();
+                    object.set(name, read(parser));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = NODES.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(read(parser));
+                }
+                yield array;
+            }
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> NODES.rawValueNode(new RawValue(parser.getString()));
+            case VALUE_STRING -> NODES.stringNode(parser.getString());
+            case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
+            default -> NODES.nullNode();
+        };
+    }
+
+    /** Null unless it is a number. */
+    static @Nullable String spellingOf(JsonNode value) {
+        return value instanceof POJONode node && node.getPojo() instanceof RawValue number
+                ? (String) number.rawValue()
+                : null;
     }
 
     /** Whether the rest is only what programs end a text with. */
@@ -105,13 +103,17 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
         }
     }
 
-    boolean hasSchema() {
-        return !schema.isMissingNode();
+    JsonNode schema() {
+        return envelope.path("schema");
+    }
+
+    JsonNode payload() {
+        return envelope.path("payload");
     }
 
     /** Whether it is null, or has a null that is reached through fields with names of each set in turn. */
     boolean hasNullVia(List<Set<String>> steps) {
-        return payload.isNull() || hasNullVia(payload, steps);
+        return payload().isNull() || hasNullVia(payload(), steps);
     }
 
     private static boolean hasNullVia(JsonNode value, List<Set<String>> steps) {
@@ -124,129 +126,37 @@ record OwnJson(JsonNode whole, JsonNode schema, JsonNode payload, boolean hasMor
                                 || hasNullVia(inner, steps.subList(1, steps.size())));
     }
 
-    /** Whether it lacks a value for which its schema has a default. */
-    boolean needsDefault() {
-        return !defaulted().isEmpty();
-    }
-
-    /** Where it lacks those. */
-    List<Place> defaulted() {
-        return leaves().stream()
-                .filter(leaf -> !isPresent(leaf.value) && leaf.schema.hasNonNull("default"))
-                .map(Leaf::place)
-                .toList();
-    }
-
-    /** Whether the other has just the values that JsonConverter makes of it. */
-    boolean isParsedAs(OwnJson other) {
-        return tally().equals(other.tally());
-    }
-
-    private Map<List<Object>, Long> tally() {
-        return values().stream()
-                .collect(Collectors.groupingBy(value -> List.of(value.place, value.madeText()), Collectors.counting()));
-    }
-
-    /** Those that do not fit the type that the converter gives them. */
-    List<Value> misfits() {
-        return leaves().stream()
-                .filter(leaf -> isPresent(leaf.value) && !leaf.survives())
-                .map(Leaf::toValue)
-                .toList();
-    }
-
-    List<Value> values() {
-        return leaves().stream().map(Leaf::toValue).toList();
-    }
-
-    /** Its bytes, with each other value wherever a field of that name has the old one. */
-    byte[] replacing(Map<Value, Object> others) {
-        Map<Named, JsonNode> byName = new HashMap<>();
-        others.forEach((old, other) -> byName.put(new Named(old.place.field, old.sent), EXACT.valueToTree(other)));
-        return EXACT.writeValueAsBytes(replaced("", whole.deepCopy(), byName));
-    }
-
-    private record Named(String field, JsonNode value) {}
-
-    private static JsonNode replaced(String field, JsonNode node, Map<Named, JsonNode> others) {
-        JsonNode other = others.getOrDefault(new Named(field, node), others.get(new Named("", node)));
-        if (other != null) {
-            return other;
-        } else if (node instanceof ObjectNode object) {
-            object.properties().forEach(entry -> entry.setValue(replaced(entry.getKey(), entry.getValue(), others)));
-        } else if (node instanceof ArrayNode array) {
-            IntStream.range(0, array.size()).forEach(at -> array.set(at, replaced(field, array.get(at), others)));
-        }
-        return node;
-    }
-
-    static boolean isPresent(JsonNode value) {
-        return !value.isNull() && !value.isMissingNode();
-    }
-
-    private List<Leaf> leaves() {
+    /** Each value that the converter does not look into, and each field of its schema that it lacks. */
+    List<Leaf> leaves() {
         List<Leaf> leaves = new ArrayList<>();
-        collect(new Place("", null), schema, payload, leaves);
+        collect("", schema(), payload(), other -> envelope.set("payload", other), leaves);
         return leaves;
     }
 
-    private static void collect(Place place, JsonNode schema, JsonNode value, List<Leaf> leaves) {
-        JsonNode each = schema.has("items") ? schema.path("items") : schema.path("values");
-        if (value.isContainer() && schema.has("fields")) {
+    private static void collect(
+            String field, JsonNode schema, JsonNode value, Consumer<JsonNode> replace, List<Leaf> leaves) {
+        String type = schema.path("type").asString("");
+        JsonNode each = schema.path(type.equals("map") ? "values" : "items");
+        boolean holdsAlike = type.isEmpty() || type.equals("map") || type.equals("array");
+        if (value instanceof ObjectNode object && type.equals("struct")) {
             for (JsonNode inner : schema.path("fields")) {
                 String name = inner.path("field").asString("");
-                collect(new Place(name, place), inner, value.path(name), leaves);
+                collect(name, inner, object.path(name), other -> object.set(name, other), leaves);
             }
-        } else if (!value.isContainer() || (schema.has("type") && each.isMissingNode())) {
-            leaves.add(new Leaf(place, schema, value));
-        } else if (value.isArray()) {
-            value.forEach(item -> collect(place, each, item, leaves));
+        } else if (value instanceof ObjectNode object && holdsAlike) {
+            object.forEachEntry((name, item) -> collect(name, each, item, other -> object.set(name, other), leaves));
+        } else if (value instanceof ArrayNode pairs && type.equals("map")) {
+            for (JsonNode item : pairs) {
+                if (item instanceof ArrayNode pair) {
+                    collect(field, schema.path("keys"), pair.path(0), other -> pair.set(0, other), leaves);
+                    collect(field, each, pair.path(1), other -> pair.set(1, other), leaves);
+                }
+            }
+        } else if (value instanceof ArrayNode array && holdsAlike) {
+            IntStream.range(0, array.size())
+                    .forEach(at -> collect(field, each, array.get(at), other -> array.set(at, other), leaves));
         } else {
-            value.forEachEntry((name, item) -> collect(new Place(name, place), each, item, leaves));
-        }
-    }
-
-    private record Leaf(Place place, JsonNode schema, JsonNode value) {
-        Value toValue() {
-            return new Value(place, value, isPresent(value) ? converted() : null);
-        }
-
-        /** The converter casts, and takes a value of another kind for 0, false or null. */
-        @Nullable
-        Object converted() {
-            Number number = value.isNumber() ? value.numberValue() : 0;
-            return switch (schema.path("type").asString(value.isIntegralNumber() ? "int64" : "")) {
-                case "int8" -> number.byteValue();
-                case "int16" -> number.shortValue();
-                case "int32" -> number.intValue();
-                case "int64" -> number.longValue();
-                case "float" -> number.floatValue();
-                case "double" -> number.doubleValue();
-                case "boolean" -> value.isBoolean() ? value : false;
-                case "string" -> value.isString() ? value : null;
-                case "" -> value.isNumber() ? (Object) number.doubleValue() : value;
-                default -> value;
-            };
-        }
-
-        boolean survives() {
-            Object made = converted();
-            if (!(made instanceof Number number)) {
-                return value.equals(made);
-            } else if (!value.isNumber() || !Double.isFinite(number.doubleValue())) {
-                return false;
-            }
-            BigDecimal sent = value.decimalValue();
-            BigDecimal spelt = new BigDecimal(number.toString());
-            if (!schema.has("type")) {
-                // In a text column, 2.10 is not 2.1.
-                return spelt.toString().equals(sent.toString());
-            }
-            // A float's fraction may be printed with more digits than it needs.
-            return spelt.compareTo(sent) == 0
-                    || (sent.stripTrailingZeros().scale() > 0
-                            && new BigDecimal(number.doubleValue(), new MathContext(sent.precision())).compareTo(sent)
-                                    == 0);
+            leaves.add(new Leaf(field, schema, value, replace));
         }
     }
 }

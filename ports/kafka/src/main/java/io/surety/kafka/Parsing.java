@@ -1,10 +1,7 @@
 package io.surety.kafka;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
@@ -14,10 +11,12 @@ import tools.jackson.databind.node.MissingNode;
  *
  * @param envelopes whether JSON with a schema and a payload is taken for those
  * @param schema that of every record, in JsonConverter's form; missing unless the settings give one
+ * @param keepsNulls whether another maker's converter was told to put no default for a null
  */
-record Parsing(Kind kind, boolean envelopes, JsonNode schema) {
-    static final Parsing PLAIN = new Parsing(Kind.PLAIN, false, MissingNode.getInstance());
-    static final Parsing UNKNOWN = new Parsing(Kind.UNKNOWN, true, MissingNode.getInstance());
+record Parsing(Kind kind, boolean envelopes, JsonNode schema, boolean keepsNulls) {
+    static final String NULLS_SETTING = "replace.null.with.default";
+    static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
+    static final Parsing PLAIN = new Parsing(Kind.PLAIN, false, MissingNode.getInstance(), true);
 
     private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
 
@@ -29,42 +28,33 @@ record Parsing(Kind kind, boolean envelopes, JsonNode schema) {
         UNKNOWN
     }
 
-    boolean mayHaveSchema() {
-        return envelopes || !schema.isMissingNode();
-    }
-
     /** @param converter the name of its setting */
     static Parsing of(Map<String, String> settings, String converter) {
-        String type = settings.getOrDefault(converter, "").strip();
-        if (!type.equals(JSON_CONVERTER)) {
-            return type.startsWith("org.apache.kafka.") ? PLAIN : UNKNOWN;
-        }
-        boolean schemas = !settings.getOrDefault(converter + ".schemas.enable", "")
-                .strip()
-                .equalsIgnoreCase("false");
-        JsonNode schema =
-                JsonMapper.shared().readTree(schemas ? settings.getOrDefault(converter + ".schema.content", "") : "");
-        return new Parsing(Kind.JSON, schemas && schema.isMissingNode(), schema);
+        Map<String, String> own = new HashMap<>();
+        settings.forEach((name, value) -> {
+            if (name.startsWith(converter + ".")) {
+                own.put(name.substring(converter.length() + 1), value);
+            }
+        });
+        String type =
+                ExactConverter.isNamed(settings, converter) ? own.get(ExactConverter.INNER) : settings.get(converter);
+        return type == null ? PLAIN : ofClass(type.strip(), own);
     }
 
-    /** A connector's settings, with the converters that it really has. They may be its worker's, or be named by an alias. */
-    static Map<String, String> withConverters(Map<String, String> given, ErrantRecordReporter holder) {
-        Map<String, String> settings = new HashMap<>(given);
-        for (String side : List.of("key", "value")) {
-            if (!given.containsKey(side + ".converter")) {
-                // Connect ignores these.
-                settings.keySet().removeIf(name -> name.startsWith(side + ".converter."));
-            }
-            var _ = Internals.orWarn("the sink must guess how the worker's converters read records", () -> {
-                Object converter = Internals.fieldOf(holder, side + "Converter");
-                if (converter.getClass().getName().equals(JSON_CONVERTER)) {
-                    ((AbstractConfig) Internals.fieldOf(converter, "config"))
-                            .originals()
-                            .forEach((name, value) -> settings.put(side + ".converter." + name, String.valueOf(value)));
-                }
-                return settings.put(side + ".converter", converter.getClass().getName());
-            });
+    /** @param own its settings, with no prefix */
+    static Parsing ofClass(String type, Map<String, String> own) {
+        if (type.equals(JSON_CONVERTER)) {
+            boolean schemas = !is(own, "schemas.enable", "false");
+            JsonNode schema = JsonMapper.shared().readTree(schemas ? own.getOrDefault("schema.content", "") : "");
+            return new Parsing(Kind.JSON, schemas && schema.isMissingNode(), schema, true);
         }
-        return settings;
+        boolean keepsNulls = is(own, NULLS_SETTING, "false") || is(own, AVRO_NULLS_SETTING, "true");
+        return type.startsWith("org.apache.kafka.")
+                ? PLAIN
+                : new Parsing(Kind.UNKNOWN, true, MissingNode.getInstance(), keepsNulls);
+    }
+
+    private static boolean is(Map<String, String> settings, String name, String value) {
+        return settings.getOrDefault(name, "").strip().equalsIgnoreCase(value);
     }
 }

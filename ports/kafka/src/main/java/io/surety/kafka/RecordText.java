@@ -12,13 +12,11 @@ import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A record's value as text, whichever converter made it, so that one set of rules reads them all. */
@@ -28,21 +26,23 @@ record RecordText(TextReader.Format format, byte[] bytes) {
      *
      * @param format of those that are already text
      */
-    record Form(TextReader.Format format, Stages stages, Rerun rerun) {
-        Form(TextReader.Format format, Stages stages) {
-            this(format, stages, Rerun.NONE);
-        }
+    record Form(TextReader.Format format, Stages stages) {}
+
+    /** Which values give way to a {@link Doubt}. */
+    interface Doubts {
+        boolean include(String field, @Nullable Object value, @Nullable Schema schema);
     }
 
-    static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format, Defaults defaults) {
+    static RecordText of(Object value, @Nullable Schema schema, TextReader.Format format) {
         try {
             return switch (value) {
+                case RecordText own -> own;
                 case byte[] bytes -> new RecordText(format, bytes);
                 case String text -> new RecordText(format, text.getBytes(UTF_8));
                 default ->
                     new RecordText(
                             TextReader.Format.NDJSON,
-                            JsonMapper.shared().writeValueAsBytes(plain(value, schema, JsonPointer::empty, defaults)));
+                            JsonMapper.shared().writeValueAsBytes(plain("", value, schema, (_, _, _) -> false)));
             };
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the value has no JSON form: " + e.getOriginalMessage());
@@ -53,44 +53,29 @@ record RecordText(TextReader.Format format, byte[] bytes) {
         return container == null ? null : container.valueSchema();
     }
 
-    /** A schema's default would pass for a value that was measured. */
-    private static @Nullable Object unlessFilledIn(
-            @Nullable Object value, @Nullable Schema schema, Supplier<JsonPointer> place, Defaults defaults) {
-        return value == null || defaults.mayBeFilledIn(value, schema, place)
-                ? null
-                : plain(value, schema, place, defaults);
-    }
-
-    private static @Nullable Object plain(
-            @Nullable Object value, @Nullable Schema schema, Supplier<JsonPointer> place, Defaults defaults) {
+    /** As maps, lists and scalars. A null stays one, since a schema's default would pass for a value that was measured. */
+    static @Nullable Object plain(String name, @Nullable Object value, @Nullable Schema schema, Doubts doubts) {
+        if (doubts.include(name, value, schema)) {
+            return Doubt.TEXT;
+        }
         return switch (value) {
             case Struct struct -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
                 for (Field field : struct.schema().fields()) {
-                    Supplier<JsonPointer> inner = () -> place.get().appendProperty(field.name());
                     Object given = struct.getWithoutDefault(field.name());
-                    fields.put(field.name(), unlessFilledIn(given, field.schema(), inner, defaults));
+                    fields.put(field.name(), plain(field.name(), given, field.schema(), doubts));
                 }
                 yield fields;
             }
             case Map<?, ?> map -> {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
                 map.forEach((key, each) -> entries.put(
-                        String.valueOf(key),
-                        unlessFilledIn(
-                                each,
-                                schemaOfItems(schema),
-                                () -> place.get().appendProperty(String.valueOf(key)),
-                                defaults)));
+                        String.valueOf(key), plain(String.valueOf(key), each, schemaOfItems(schema), doubts)));
                 yield entries;
             }
             case List<?> list -> {
                 List<@Nullable Object> items = new ArrayList<>();
-                for (Object each : list) {
-                    int index = items.size();
-                    items.add(
-                            plain(each, schemaOfItems(schema), () -> place.get().appendIndex(index), defaults));
-                }
+                list.forEach(each -> items.add(plain(name, each, schemaOfItems(schema), doubts)));
                 yield items;
             }
             // Connect holds a day as its midnight in UTC, but it begins in the stream's zone.

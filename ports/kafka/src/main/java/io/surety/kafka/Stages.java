@@ -5,44 +5,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tools.jackson.core.JsonPointer;
 
 /**
- * What a connector's settings show that its converter and transforms do to a value.
+ * What a connector's settings show of its converters and transforms.
  *
- * @param keepNulls whether none puts a schema's default for a null
- * @param keepKeyNulls the same for a key
+ * @param transformed whether the converters must reckon with transforms
  * @param foreign whether a transform is not Connect's own, and so may do anything
  * @param extracted the names, as a record may have them, on the way to each part that is put in place of the whole value
- * @param newNames those that fields are renamed to
- * @param backwards the transforms, last first
  */
-record Stages(
-        boolean keepNulls,
-        boolean keepKeyNulls,
-        Side key,
-        Side value,
-        boolean foreign,
-        List<Set<String>> extracted,
-        Set<String> newNames,
-        List<Transform> backwards) {
-    static final String NULLS_SETTING = "replace.null.with.default";
-    static final String AVRO_NULLS_SETTING = "ignore.default.for.nullables";
+record Stages(Parsing key, Parsing value, boolean transformed, boolean foreign, List<Set<String>> extracted) {
     private static final Set<String> ALIASES =
             Set.of("RegexRouter", "TimestampRouter", "Filter", "ValueToKey", "InsertHeader", "DropHeaders");
-    static final Stages TRUSTED =
-            new Stages(true, true, Side.UNTOUCHED, Side.UNTOUCHED, false, List.of(), Set.of(), List.of());
-
-    /** The way of keys, or of values. */
-    record Side(Parsing parsing, boolean transformed) {
-        static final Side UNTOUCHED = new Side(Parsing.UNKNOWN, false);
-    }
 
     /** What one transform does to the names of fields. Each rename is an old name and a new. */
-    record Transform(String type, String field, String delimiter, List<List<String>> renames) {
+    private record Transform(String type, String field, String delimiter, List<List<String>> renames) {
         Transform(Map<String, String> settings, String stage) {
             this(
                     typeOf(settings, stage),
@@ -70,13 +48,11 @@ record Stages(
     }
 
     static Stages of(Map<String, String> settings) {
-        List<String> transforms =
-                items(settings, "transforms").map(name -> "transforms." + name).toList();
+        List<Transform> backwards = items(settings, "transforms")
+                .map(name -> new Transform(settings, "transforms." + name))
+                .toList()
+                .reversed();
         List<Set<String>> extracted = new ArrayList<>();
-        Set<String> newNames = new HashSet<>();
-        List<Transform> backwards = transforms.reversed().stream()
-                .map(stage -> new Transform(settings, stage))
-                .toList();
         for (Transform transform : backwards) {
             if (transform.type.endsWith("ExtractField$Value")) {
                 extracted.addFirst(new HashSet<>());
@@ -84,56 +60,19 @@ record Stages(
             if (!transform.type.endsWith("$Key")) {
                 extracted.forEach(transform::addEarlier);
             }
-            transform.renames.forEach(rename -> newNames.add(rename.getLast()));
         }
-        boolean foreign = backwards.stream().anyMatch(transform -> !transform.type.startsWith("org.apache.kafka."));
         return new Stages(
-                keepNulls(settings, "value.converter", transforms, "Flatten$Value"),
-                keepNulls(settings, "key.converter", transforms, "Flatten$Key"),
-                new Side(Parsing.of(settings, "key.converter"), foreign || has(backwards, "Key")),
-                new Side(Parsing.of(settings, "value.converter"), foreign || has(backwards, "$Value")),
-                foreign,
-                extracted,
-                newNames,
-                backwards);
-    }
-
-    boolean takesKeyFromValue() {
-        return has(backwards, "ValueToKey");
-    }
-
-    private static boolean has(List<Transform> transforms, String ending) {
-        return transforms.stream().anyMatch(transform -> transform.type.endsWith(ending));
-    }
-
-    /** The names of the fields that Connect's own transforms may bring to a column. */
-    Set<String> sourcesOf(String column) {
-        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        names.add(column);
-        backwards.forEach(transform -> transform.addEarlier(names));
-        return names;
-    }
-
-    /** Whether what the record itself has at this place may be another field. */
-    boolean mayHaveMoved(JsonPointer field) {
-        return foreign || !extracted.isEmpty() || newNames.contains(field.getMatchingProperty());
+                Parsing.of(settings, "key.converter"),
+                Parsing.of(settings, "value.converter"),
+                !backwards.isEmpty() || ExactConverter.isNamed(settings, "value.converter"),
+                backwards.stream().anyMatch(transform -> !transform.type.startsWith("org.apache.kafka.")),
+                extracted);
     }
 
     /** For a record that was left with no value. ExtractField also gives null for a field that is not there. */
     boolean meantNull(OwnJson own) {
         return own.hasNullVia(extracted)
                 || (foreign && extracted.isEmpty() && own.payload().isContainer());
-    }
-
-    /** Connect ignores a connector's settings for a converter that it does not name. Flatten has no such setting. */
-    private static boolean keepNulls(
-            Map<String, String> settings, String converter, List<String> transforms, String flatten) {
-        return settings.containsKey(converter)
-                && transforms.stream()
-                        .noneMatch(stage -> typeOf(settings, stage).contains(flatten))
-                && Stream.concat(Stream.of(converter), transforms.stream())
-                        .allMatch(stage -> "false".equalsIgnoreCase(settings.get(stage + "." + NULLS_SETTING))
-                                || "true".equalsIgnoreCase(settings.get(stage + "." + AVRO_NULLS_SETTING)));
     }
 
     /** A part may itself have the delimiter in it. */

@@ -56,13 +56,12 @@ public final class SuretySinkTask extends SinkTask {
             // Connect does not validate the settings that it has stored.
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
-        Settings settings = new Settings(Settings.ofSink(), Parsing.withConverters(given, reporter));
+        Settings settings = new Settings(Settings.ofSink(), Wrapping.install(given, context));
         Offsets offsets = new Offsets(consumerOf(context));
         LetterDates.renewIn(reporter);
-        RecordText.Form form = settings.form();
         started = new Started(
                 settings,
-                form.stages().foreign() ? new RecordText.Form(form.format(), form.stages(), Rerun.of(context)) : form,
+                settings.form(),
                 settings.cluster(),
                 offsets,
                 new Intake(context),

@@ -24,12 +24,16 @@ final class Tombstone {
     static RecordText rowOf(SinkRecord record, StreamSchema table, Stages stages) {
         if (record.key() == null || record.timestamp() == null) {
             throw refusal("a tombstone needs a key and a timestamp");
-        } else if (Defaults.mayFillKeyOf(record, stages)) {
-            throw refusal("a tombstone's key lacks a value, and its schema's default could name another row");
+        } else if (record.key() instanceof byte[]
+                && stages.key().kind() == Parsing.Kind.PLAIN
+                && stages.value().kind() == Parsing.Kind.UNKNOWN) {
+            // Avro writes 25 as the text 2.
+            throw refusal("a tombstone's raw key may be binary, as the values may: set the key.converter that reads it,"
+                    + " which is StringConverter for text");
         }
         List<String> names =
                 table.keyColumns().stream().map(column -> nameOf(table, column)).toList();
-        String key = keyOf(record, table, stages);
+        String key = keyOf(record);
         Map<String, String> row = new LinkedHashMap<>();
         if (key.startsWith("{")) {
             row.putAll(JsonText.fieldsOf(key));
@@ -57,18 +61,8 @@ final class Tombstone {
      * As JSON whose numbers are spelt as they were sent, since a text column keeps the spelling. Text is the key itself,
      * unless it begins as a JSON object or string does.
      */
-    private static String keyOf(SinkRecord record, StreamSchema table, Stages stages) {
-        RecordText key = RecordText.of(
-                record.key(), record.keySchema(), TextReader.Format.NDJSON, new Defaults(record, Stages.TRUSTED));
-        key = Conversion.checked(
-                key,
-                record.key(),
-                record.keySchema(),
-                Originals.keyOf(record),
-                stages.key(),
-                stages,
-                table,
-                new Trial(record, Rerun.NONE));
+    private static String keyOf(SinkRecord record) {
+        RecordText key = RecordText.of(record.key(), record.keySchema(), TextReader.Format.NDJSON);
         String text = new String(key.bytes(), UTF_8);
         if (record.key() instanceof byte[]
                 ? !Arrays.equals(text.getBytes(UTF_8), key.bytes())
@@ -78,7 +72,7 @@ final class Tombstone {
         text = text.startsWith("\uFEFF") ? text.substring(1) : text;
         String json = text.strip();
         if (json.startsWith("{") || json.startsWith("\"")) {
-            OwnJson parsed = OwnJson.of(json.getBytes(UTF_8), Parsing.UNKNOWN);
+            OwnJson parsed = OwnJson.of(json.getBytes(UTF_8), Parsing.PLAIN);
             if (parsed == null || parsed.hasMore()) {
                 throw refusal("a tombstone's key is not JSON, though it begins as JSON does");
             }

@@ -35,7 +35,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -671,67 +670,28 @@ class BacklogTest {
                 new byte[] {0, 17})) {
             records.add(new SinkRecord("readings", 0, null, key, null, null, read++, 1500L, TimestampType.CREATE_TIME));
         }
-        for (String home : List.of("null", "17")) {
-            String key = """
-                    {"schema": {"type": "struct", "fields": [{"field": "home", "type": "int64", "optional": true, "default": 17}]},
-                     "payload": {"home": %s}}""".formatted(home);
-            records.add(new Converted(
-                    new Converted.Context(new ConsumerRecord<>("readings", 0, read, key.getBytes(UTF_8), null)),
-                    new SinkRecord("readings", 0, null, struct, null, null, read++, 1500L, TimestampType.CREATE_TIME)));
-        }
 
         backlog.add(new Delivery(
                 records, schema, new RecordText.Form(TextReader.Format.CSV, JSON.stages()), offsets, sender));
 
         ReadingBatch batch = batches.getLast();
-        assertThat(batch.size()).isEqualTo(6);
+        assertThat(batch.size()).isEqualTo(5);
         for (int row = 0; row < batch.size(); row++) {
             assertThat(List.of(batch.longs(0)[row], batch.longs(1)[row])).containsExactly(1500L, 17L);
             assertThat(batch.deletesKey(row)).isTrue();
         }
-        sends.getLast().complete(Verdicts.allSaved(6));
+        sends.getLast().complete(Verdicts.allSaved(5));
         assertThat(committed()).isZero();
-        assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L, 9L);
+        assertThat(refused).containsOnlyKeys(5L, 6L, 7L, 8L);
     }
 
     @Test
-    void aColumnThatMayBeNullCanBeLeftOutButIsNotGuessed() {
+    void aColumnThatMayBeNullCanBeLeftOut() {
         schema = schema.withNullable(List.of(new Column("volts", ColumnType.BIGINT)));
-        List<SinkRecord> records = new ArrayList<>();
-        // Each has been renamed, and equals its default.
-        for (String field : List.of("rssi", "volts")) {
-            Struct value = new Struct(SchemaBuilder.struct()
-                            .field("ts", Schema.INT64_SCHEMA)
-                            .field("home", Schema.INT64_SCHEMA)
-                            .field("load", Schema.INT64_SCHEMA)
-                            .field(
-                                    field,
-                                    SchemaBuilder.int64()
-                                            .optional()
-                                            .defaultValue(0L)
-                                            .build())
-                            .build())
-                    .put("ts", 1L)
-                    .put("home", 1L)
-                    .put("load", 1L)
-                    .put(field, 0L);
-            byte[] json = """
-    {"schema": {"type": "struct", "fields": [{"field": "v", "type": "int64", "optional": true, "default": 0}]},
-     "payload": {"v": null}}""".getBytes(UTF_8);
-            records.add(new Converted(
-                    new Converted.Context(new ConsumerRecord<>("readings", 0, read, null, json)),
-                    new SinkRecord("readings", 0, null, null, null, value, read++)));
-        }
-        records.add(new SinkRecord(
-                "readings", 0, null, null, null, Map.of("ts", 2, "home", 1, "load", 1, "volts", 0), read++));
-        backlog.add(new Delivery(
-                records, schema, new RecordText.Form(TextReader.Format.NDJSON, Stages.of(Map.of())), offsets, sender));
+        put(Map.of("ts", 1, "home", 1, "load", 1, "rssi", 0), Map.of("ts", 2, "home", 1, "load", 1, "volts", 0));
 
         ReadingBatch batch = batches.getLast();
         assertThat(Arrays.copyOf(batch.longs(3), batch.size())).containsExactly(NullCodes.NULL, 0);
-        sends.getLast().complete(Verdicts.allSaved(2));
-        assertThat(committed()).isZero();
-        assertThat(refused).hasEntrySatisfying(1L, why -> assertThat(why).contains("may or may not be null"));
     }
 
     @Test

@@ -40,12 +40,8 @@ final class Sink implements Sender {
             () -> {});
 
     Sink(StreamSchema schema, Map<String, String> settings) {
-        this(schema, settings, Rerun.NONE);
-    }
-
-    Sink(StreamSchema schema, Map<String, String> settings, Rerun rerun) {
         this.schema = schema;
-        this.form = new RecordText.Form(TextReader.Format.NDJSON, Stages.of(settings), rerun);
+        this.form = new RecordText.Form(TextReader.Format.NDJSON, Stages.of(settings));
     }
 
     static byte[] bytes(String json) {

@@ -138,7 +138,7 @@ class SinkIT {
         assertThat(totalOnceCommitted("stranded", 41)).isEqualTo("[[40,780]]");
     }
 
-    /** The converter is the worker's JsonConverter, whose settings a task cannot see. */
+    /** The converter is the worker's JsonConverter. */
     @Test
     void aSchemasDefaultIsNoReadingButAnEqualValueIs() throws Exception {
         String value = """
@@ -205,30 +205,28 @@ class SinkIT {
         assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.getFirst());
     }
 
-    @Test
-    void anotherMakersTransformIsTriedBeforeACastValueRefusesARecord() throws Exception {
+    /** The task wraps the first converter, and the connector names the wrapper of the second. */
+    @ParameterizedTest
+    @CsvSource({"reshaped, org.apache.kafka.connect.json.JsonConverter", "named, io.surety.kafka.ExactConverter"})
+    void anotherMakersTransformGetsEachNumberAsItWasSent(String name, String converter) throws Exception {
         List<String> values = List.of(
-                "{\"ts\": 1800000000, \"home\": 1, \"w\": 5, \"sim\": 18446744073709551621}",
-                "{\"ts\": 1800000000, \"home\": 2, \"sim\": 5, \"w\": 18446744073709551621}");
-        declare("reshaped");
-        cluster.advanceClock("reshaped", SECOND * 1000);
-        send("reshaped", null, values);
+                "{\"ts\": 1800000000, \"h\": 9007199254740993.0, \"w\": 5, \"sim\": 18446744073709551621}",
+                "{\"ts\": 1800000000, \"h\": 2, \"sim\": 5, \"w\": 18446744073709551621}");
+        declare(name);
+        cluster.advanceClock(name, SECOND * 1000);
+        send(name, null, values);
         connect(
-                "reshaped",
+                name,
                 Map.of(
-                        "value.converter",
-                        "org.apache.kafka.connect.json.JsonConverter",
-                        "value.converter.schemas.enable",
-                        "false",
-                        "transforms",
-                        "r",
-                        "transforms.r.type",
-                        Reshape.class.getName(),
-                        "transforms.r.renames",
-                        "w:load"));
+                        "value.converter", converter,
+                        "value.converter.converter", "org.apache.kafka.connect.json.JsonConverter",
+                        "value.converter.schemas.enable", "false",
+                        "transforms", "r",
+                        "transforms.r.type", Reshape.class.getName(),
+                        "transforms.r.renames", "w:load,h:home"));
 
-        assertThat(totalOnceCommitted("reshaped", 2)).isEqualTo("[[1,1]]");
-        assertThat(letters("reshaped", 1)).extracting(ConsumerRecord::value).containsOnly(values.getLast());
+        assertThat(totalOnceCommitted(name, 2)).isEqualTo("[[1,9007199254740993]]");
+        assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.getLast());
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.storage.StringConverter;
 import org.junit.jupiter.api.Test;
 
 class SinkTaskTest {
@@ -125,6 +126,8 @@ class SinkTaskTest {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "surety.urls", "http://127.0.0.1:7400",
                 "surety.stream", "s",
+                "key.converter", StringConverter.class.getName(),
+                "value.converter", StringConverter.class.getName(),
                 "errors.tolerance", "all",
                 "errors.log.enable", "true"));
         settings.putAll(further);
