@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ClusterStatus.PartitionStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ class OldSurvivorTest {
 
     private final Grid grid = new Grid(1, 5);
     private String clock = "";
+    private int homes = HOMES;
 
     @Test
     @ExpectedToFail(value = "its children have closed past its fence", withExceptions = IllegalStateException.class)
@@ -47,6 +49,56 @@ class OldSurvivorTest {
         feed(70);
 
         recover(1);
+    }
+
+    /** A start of all control nodes forgets how far the table was seen to be closed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTablesGapBeginsBeforeItsLostChange(boolean controlRestarts) {
+        grid.apply(STREAM.formatted("other", "wall", 1));
+        grid.apply("tables: {homes: {columns: {ts: TIMESTAMP, home: BIGINT, feeder: BIGINT}, time: ts, key: [home],"
+                + " lateness: 3s, remember: 1s, partitions: 1}}");
+        grid.apply(
+                "tasks: {n: {sql: \"SELECT feeder, COUNT(*) AS n FROM HOP(TABLE other, DESCRIPTOR(ts), INTERVAL '1' SECOND,"
+                        + " INTERVAL '1' SECOND) AS r JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home"
+                        + " GROUP BY window_end, feeder\", contract: {ceiling: 9s}}}");
+        grid.run(8);
+        grid.cluster.machine(0).kill();
+        grid.run(4);
+        long changed = now();
+        grid.send("homes", List.of(Map.of("ts", changed * 1000, "home", 1L, "feeder", 2L)));
+        grid.run(85);
+        if (controlRestarts) {
+            grid.cluster.machine(1).kill();
+            grid.cluster.machine(2).kill();
+        }
+        TwoLostNodes.loseAndRecover(grid, 0, 3, 4);
+        grid.run(10);
+        JsonNode result = grid.results("n", now() - 8, now() - 8).getFirst();
+        assertThat(result.at("/quality/gap/0").asLong()).as("%s", result).isBetween(changed - 10, changed);
+    }
+
+    /** No reading enters or leaves the window after the loss, and each pause has other replicas answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theReplicasOfARangeAgreeOnWhatWasCountedBeforeTheLoss(boolean oneRestarts) {
+        clock = "wall";
+        grid.apply(STREAM.formatted("readings", clock, 5));
+        grid.apply("tasks: {n: {sql: \"SELECT COUNT(*) AS n, MEDIAN(home) AS d FROM HOP(TABLE readings, DESCRIPTOR(ts),"
+                + " INTERVAL '1' SECOND, INTERVAL '1' HOUR) GROUP BY window_end\", contract: {ceiling: 9s}}}");
+        homes = 200;
+        feed(20);
+        grid.cluster.machine(0).kill();
+        feed(20);
+        grid.run(2);
+        if (oneRestarts) {
+            grid.simulation.schedule(TwoLostNodes.REMOVAL_AFTER_SECONDS * 1_000 + 500, grid.cluster.machine(1)::kill);
+        }
+        TwoLostNodes.loseAndRecover(grid, 0, 3, 4);
+        long from = now() - 8;
+        IntStream.range(0, 4).forEach(node -> grid.upset(node, 0, 4));
+        assertThat(grid.results("n", from, now() - 5).stream().map(Grid::rowsOf).distinct())
+                .hasSize(1);
     }
 
     private void startAndStopOne(String kind, int window) {
@@ -82,7 +134,7 @@ class OldSurvivorTest {
             if (clock.equals("manual")) {
                 grid.advance(second, "readings");
             }
-            List<Map<String, Object>> rows = LongStream.range(0, HOMES)
+            List<Map<String, Object>> rows = LongStream.range(0, homes)
                     .mapToObj(home -> Map.<String, Object>of("ts", timeMs, "home", home))
                     .toList();
             grid.send("readings", rows);

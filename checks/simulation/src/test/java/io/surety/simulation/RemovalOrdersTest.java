@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** n5 is lost and removed. Each other step happens to n4, and their order must not decide what is labelled. */
 class RemovalOrdersTest {
@@ -89,26 +88,31 @@ class RemovalOrdersTest {
         assertThat(takingAMessageAsNew()).isEqualTo(shared);
     }
 
+    /** Its disk is sound, but an old one would look the same. */
     @ParameterizedTest
-    @ValueSource(strings = {"start remove", "remove start", "start stop remove start", "start cut remove heal"})
-    void nothingIsLabelledIfItHadCaughtUpSinceItWasEmptied(String steps) {
-        declareSpared();
-        declareShared();
-        follow("stop wipe start");
-        loseBoth();
-        follow(steps);
-
-        assertNothingIsLabelled();
+    @ValueSource(
+            strings = {
+                "start remove",
+                "remove start",
+                "start stop remove start",
+                "start cut remove heal",
+                "start leave start remove"
+            })
+    void aRestartThatHasNotCaughtUpCountsAsALoss(String steps) {
+        returnToALiveCopy(_ -> {}, steps);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"start remove stop wipe start", "remove start stop wipe start"})
-    void norIfItsDiskIsLostOnceTheOthersHaveItsLogs(String steps) {
+    @ValueSource(strings = {"remove", "cut remove heal", "leave start remove", "remove stop wipe start"})
+    void nothingIsLabelledIfItHasCaughtUpSinceItsStart(String steps) {
         declareSpared();
         declareShared();
-        loseBoth();
+        follow("stop wipe start");
+        assertThat(takingAMessageAsNew()).hasSize(groups);
+        lostAt = grid.simulation.nowMs() / 1000;
+        cluster.machine(4).kill();
+        grid.run(TwoLostNodes.REMOVAL_AFTER_SECONDS);
         follow(steps);
-
         assertNothingIsLabelled();
     }
 
@@ -119,7 +123,6 @@ class RemovalOrdersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it is a restart after a crash in every byte", withExceptions = AssertionError.class)
     void soDoesASnapshotOfItsRunningDisk() {
         returnToALiveCopy(cluster.machine(3).disk()::rollBack, "start remove");
     }
@@ -139,19 +142,17 @@ class RemovalOrdersTest {
     }
 
     @Test
-    void aMoveOfItsDirectoryAfterACleanStopDoesNot() {
+    void soDoesACopyFromACleanStop() {
         declareSpared();
         declareShared();
-        loseBoth();
+        follow("leave");
+        SimulatedDisk.Copy copy = cluster.machine(3).disk().copy();
         follow("start");
-        grid.simulation.await(cluster.leave(3));
-        cluster.machine(3).kill();
-        grid.run(10);
-        SimulatedDisk disk = cluster.machine(3).disk();
-        disk.restore(disk.copy());
+        loseBoth();
+        cluster.machine(3).disk().rollBack(copy);
         follow("start remove");
-
-        assertNothingIsLabelled();
+        assertThat(hasGap("wide")).isTrue();
+        assertThat(hasGap("spared")).isFalse();
     }
 
     private void assertNothingIsLabelled() {
@@ -201,6 +202,10 @@ class RemovalOrdersTest {
                 case "wipe" -> cluster.machine(3).disk().wipe();
                 case "start" -> cluster.restart(3);
                 case "stop" -> cluster.machine(3).kill();
+                case "leave" -> {
+                    grid.simulation.await(cluster.leave(3));
+                    cluster.machine(3).kill();
+                }
                 case "cut" ->
                     grid.simulation.network().isolate(cluster.machine(3).address());
                 case "heal" -> grid.simulation.network().healAll();

@@ -20,5 +20,9 @@ public final class PartitionOrders {
             new Codec<>((out, blocks) -> blocks.write(out), FeedId::read),
             Codec.json(Traffic.class));
 
+    /** The last slide that a replica's log has closed, once it has applied all that its leader has. */
+    public static final Method<FeedId, Long> CLOSED =
+            new Method<>("partition.closed", Network.Lane.URGENT, TRAFFIC.request(), Codec.LONG);
+
     private PartitionOrders() {}
 }

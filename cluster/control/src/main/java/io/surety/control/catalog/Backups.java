@@ -215,6 +215,15 @@ public record Backups(
         return waived.getOrDefault(streamId, Long.MIN_VALUE);
     }
 
+    /** The last slide that may have been counted with readings which a removal has given up since, or Long.MIN_VALUE. */
+    public long countedWithLostThrough(long streamId) {
+        long lastLost = gaps.stream()
+                .filter(gap -> gap.streamId == streamId)
+                .mapToLong(Gap::to)
+                .reduce(Long.MIN_VALUE, Math::max);
+        return Math.min(lastLost, waivedThrough(streamId));
+    }
+
     /** Under a replay, partitions would otherwise never all be captured at one time of the clock. */
     static void requireClocksMayMove(Draft draft) {
         if (draft.map().backups().pins.stream()

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.Nulls;
  * @param whole the token of the last that caught up. That one stays good until another has, so a start on a wrong one loses nothing.
  * @param latest that of the last to join
  * @param version at which that joined, or caught up
- * @param refilling whether that began empty or as a copy of a running one, and has never caught up
+ * @param refilling whether that has yet to catch up since it started. Until then nothing shows that its disk is not an old one.
  */
 public record Enrolment(
         String node,

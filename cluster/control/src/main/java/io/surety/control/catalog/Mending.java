@@ -105,6 +105,11 @@ public final class Mending {
                 }
             }
             if (from < to && !stream.derived()) {
+                if (stream.schema().ofTable()) {
+                    // A copy that ends even earlier must wait for a longer gap, since its rows count below the floor
+                    // too.
+                    draft.noteClosed(stream, floor);
+                }
                 labelAsLost(draft, stream, from, to, null);
             }
         }
@@ -113,7 +118,7 @@ public final class Mending {
     /**
      * Lists the other groups that these nodes have just left. Until one has recovered, a single disk may hold some of its log.
      *
-     * @param plannedAt the version at which {@code losing} was found. An empty directory may have joined since.
+     * @param plannedAt the version at which {@code losing} was found. A node may have started since.
      */
     public static void beginRecovery(Draft draft, List<String> removed, List<String> losing, long plannedAt) {
         ClusterMap map = draft.map();
@@ -126,7 +131,7 @@ public final class Mending {
                                         || part.placement().hosts().stream().anyMatch(removed::contains))));
         map.enrolments().stream()
                 .filter(enrolment -> enrolment.refilling() && enrolment.version() > plannedAt)
-                .forEach(enrolment -> labelEmptied(draft, enrolment.node()));
+                .forEach(enrolment -> labelStarted(draft, enrolment.node()));
     }
 
     /** Strikes groups off that list, and with them any that no longer exist. */
@@ -137,10 +142,10 @@ public final class Mending {
         }
     }
 
-    /** Labels the listed groups whose loss is completed by a node that has just been enrolled as refilling. */
-    public static void labelEmptied(Draft draft, String emptied) {
+    /** Labels the listed groups whose loss is completed by a node that has just started, perhaps on an old disk. */
+    public static void labelStarted(Draft draft, String started) {
         ClusterMap map = draft.map();
-        Predicate<Part> loses = part -> isRecovering(map, part) && losesMajority(map, part.placement(), emptied);
+        Predicate<Part> loses = part -> isRecovering(map, part) && losesMajority(map, part.placement(), started);
         labelLostMajorities(draft, groupsOf(map, loses));
         endRecovery(draft, loses);
     }
@@ -156,13 +161,13 @@ public final class Mending {
                 .toList();
     }
 
-    private static boolean losesMajority(ClusterMap map, Placement placement, String emptied) {
+    private static boolean losesMajority(ClusterMap map, Placement placement, String started) {
         List<String> replicas = placement.replicas();
         long holders = replicas.stream()
                 .filter(node ->
                         !map.removed().contains(node) && !map.enrolmentOf(node).refilling())
                 .count();
-        return replicas.contains(emptied) && 2 * holders < map.redundancy().voters();
+        return replicas.contains(started) && 2 * holders < map.redundancy().voters();
     }
 
     /**

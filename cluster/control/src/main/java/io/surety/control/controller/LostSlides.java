@@ -95,7 +95,7 @@ final class LostSlides {
     private CompletableFuture<Long> bestCopy(ClusterMap map, FeedId feed) {
         List<CompletableFuture<Long>> copies = map.replicasOf(feed).stream()
                 .filter(node -> !map.removed().contains(node))
-                .map(node -> Async.then(loop, hasItsLog(node, feed), _ -> Stocks.wholeThrough(links, node, feed)))
+                .map(node -> endOfCopy(map, node, feed))
                 .toList();
         return Async.then(
                 loop,
@@ -105,10 +105,16 @@ final class LostSlides {
                         : CompletableFuture.completedFuture(Collections.max(all)));
     }
 
-    /** A partition's replica tells its traffic only once it has applied all that its leader has. */
-    private CompletableFuture<?> hasItsLog(String node, FeedId feed) {
-        return feed.isDerived()
-                ? CompletableFuture.completedFuture(true)
-                : links.rpc().call(node, PartitionOrders.TRAFFIC, feed);
+    /** No block below the floor is needed, but a table's rows from there still count. */
+    private CompletableFuture<Long> endOfCopy(ClusterMap map, String node, FeedId feed) {
+        if (feed.isDerived()) {
+            return Stocks.wholeThrough(links, node, feed);
+        }
+        boolean ofTable = map.streamOf(feed).orElseThrow().schema().ofTable();
+        return Async.then(
+                loop,
+                links.rpc().call(node, PartitionOrders.CLOSED, feed),
+                closed -> Stocks.wholeThrough(links, node, feed)
+                        .thenApply(held -> ofTable ? Math.min(held, closed) : held));
     }
 }

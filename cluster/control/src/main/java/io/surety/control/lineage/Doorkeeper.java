@@ -44,13 +44,10 @@ public record Doorkeeper(BiPredicate<String, ClusterMap> runsWithout, UnaryOpera
         // A removal may have given up the commit that listed it.
         Lineage confirmed = directory.confirming(checked.listed());
         Token whole = request.whole() ? offer : confirmed.lastConfirmed();
-        // A copy is sealed anew when it joins, so only the map remembers it at the next start.
-        Enrolment last = before.enrolmentOf(node);
-        boolean wasRefilling = last.refilling() && directory.includes(last.latest());
-        boolean refilling = !request.whole() && (confirmed.isRefilling() || request.liveCopy() || wasRefilling);
+        boolean refilling = !request.whole();
         draft.put(new Enrolment(node, whole, offer, draft.version(), refilling));
         if (refilling && !before.nodes().contains(request.node())) {
-            Mending.labelEmptied(draft, node);
+            Mending.labelStarted(draft, node);
         }
         boolean sawMore = Standing.of(directory, node, before) == Standing.SAW_MORE;
         Optional<Resumption> missed = Resumption.following(directory.seen().resumption(), before);

@@ -20,15 +20,13 @@ public final class JoinCalls {
      * @param firstProcess whether the node believes that it has never joined
      * @param offer the token to list. Null in the first request.
      * @param whole whether the directory has caught up
-     * @param liveCopy whether this process started on a copy that was taken with no clean stop
      */
     public record Request(
             NodeAddress node,
             @Nullable Lineage directory,
             boolean firstProcess,
             @Nullable Token offer,
-            boolean whole,
-            boolean liveCopy) {}
+            boolean whole) {}
 
     /** What the node is to do. */
     public enum Verdict {

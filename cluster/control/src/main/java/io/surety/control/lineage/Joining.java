@@ -65,7 +65,6 @@ public final class Joining {
     private final Generation generation;
     private final DataDirectory directory;
     private final Comparison comparison;
-    private final boolean liveCopy;
 
     /** Whether this node has never joined. A seed may be out of date, so the controller has the last word. */
     private boolean firstProcess;
@@ -87,16 +86,8 @@ public final class Joining {
         this.generation = links.peers().generation();
         this.directory = new DataDirectory(links, formation);
         this.comparison = new Comparison(links, formation, directory, control);
-        this.liveCopy = links.platform().disk().isCopy() && !stoppedCleanly(links, directory.lineage());
         this.firstProcess = formation.identity().nodes().stream()
                 .noneMatch(node -> node.id().equals(links.self()) && node.generation() != 0);
-    }
-
-    private static boolean stoppedCleanly(Links links, @Nullable Lineage lineage) {
-        return lineage != null
-                && CleanStop.on(links.platform().disk())
-                        .filter(stop -> stop.token().equals(lineage.newest()))
-                        .isPresent();
     }
 
     /** The task runs once {@link #mayVote} has become true, unless a join came first. */
@@ -208,8 +199,7 @@ public final class Joining {
                 lineage,
                 firstProcess,
                 lineage == null ? null : offer,
-                whole,
-                liveCopy);
+                whole);
         Async.when(loop, control.askToJoin(request, failures), reply -> hear(request, reply), refusal -> {
             boolean retryable = refusal.code().retryable();
             if (!retryable) {

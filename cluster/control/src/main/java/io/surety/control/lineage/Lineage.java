@@ -71,11 +71,6 @@ public record Lineage(
         return firstVersion != NEVER;
     }
 
-    /** Whether it began empty in place of another, and no token of its own has been listed as whole. */
-    boolean isRefilling() {
-        return replacesAnother && confirmed.size() == 1;
-    }
-
     Token lastConfirmed() {
         return confirmed.getLast();
     }

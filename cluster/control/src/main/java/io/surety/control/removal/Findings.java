@@ -194,22 +194,25 @@ public record Findings(
                 .map(node -> ", and goes on from the copy on " + node)
                 .orElse("");
         if (2 * lost.size() >= voters.size()) {
-            return Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " held" + goesOn);
-        }
-        List<String> holders =
-                left.stream().filter(node -> !lost.contains(node)).toList();
-        List<String> doubted = holders.stream()
-                .filter(node -> logOf(node, group).filter(LogSummary::doubted).isPresent())
-                .toList();
-        String losesIf = title + " loses whatever only " + String.join(" and ", lost) + " still held, if ";
-        if (2 * (lost.size() + doubted.size()) >= voters.size()) {
+            List<String> doubted = lost.stream()
+                    .filter(left::contains)
+                    .filter(node -> logOf(node, group).isPresent())
+                    .toList();
+            List<String> gone =
+                    lost.stream().filter(node -> !doubted.contains(node)).toList();
+            String loses = title + " loses whatever only " + String.join(" and ", gone);
             return Optional.of(
-                    losesIf + String.join(" or ", doubted) + " is on an old or partly refilled directory" + goesOn);
+                    2 * gone.size() >= voters.size()
+                            ? loses + " held" + goesOn
+                            : loses + " still held, if " + String.join(" or ", doubted)
+                                    + " is on an old or partly refilled directory" + goesOn);
         }
-        List<String> down = silent(holders);
-        return 2 * (lost.size() + doubted.size() + down.size()) < voters.size()
+        List<String> down =
+                silent(left.stream().filter(node -> !lost.contains(node)).toList());
+        return 2 * (lost.size() + down.size()) < voters.size()
                 ? Optional.empty()
-                : Optional.of(losesIf + String.join(" or ", down) + " returns on an empty or old directory");
+                : Optional.of(title + " loses whatever only " + String.join(" and ", lost) + " still held, if "
+                        + String.join(" or ", down) + " returns on an empty or old directory");
     }
 
     /** An emptied node joins the cluster long before its replicas are refilled, so each log must speak for itself. */
@@ -220,12 +223,11 @@ public record Findings(
                 .toList();
     }
 
-    /** One that the map knows to be refilling has only the logs that it shows to be whole. Any other may just be down. */
+    /** A log that has not caught up since its start may be an old copy, however it stopped. The map speaks for a silent node. */
     private boolean lacksLog(String node, String group) {
-        Optional<LogSummary> log = logOf(node, group);
-        return map.enrolmentOf(node).refilling()
-                ? log.map(LogSummary::doubted).orElse(true)
-                : witnesses.containsKey(node) && log.isEmpty();
+        return witnesses.containsKey(node)
+                ? logOf(node, group).map(LogSummary::doubted).orElse(true)
+                : map.enrolmentOf(node).refilling();
     }
 
     /** The map says where a group should be. Only its logs say who votes, and a removed node may still be a voter. */

@@ -9,8 +9,13 @@ public final class Stocks {
 
     /** The slide up to which a node's copy is whole, from its floor. */
     public static CompletableFuture<Long> wholeThrough(Links links, String node, FeedId feed) {
+        return heldThrough(links, node, feed, Long.MIN_VALUE);
+    }
+
+    /** The same, from a slide. */
+    public static CompletableFuture<Long> heldThrough(Links links, String node, FeedId feed, long after) {
         return links.rpc()
-                .call(node, Skip.STOCK, new Skip.Question(feed, Long.MIN_VALUE))
+                .call(node, Skip.STOCK, new Skip.Question(feed, after))
                 .thenApply(Skip.Stock::forcedThrough);
     }
 }

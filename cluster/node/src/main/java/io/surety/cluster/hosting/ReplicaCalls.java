@@ -44,6 +44,9 @@ final class ReplicaCalls {
                 PartitionOrders.TRAFFIC,
                 blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
+                PartitionOrders.CLOSED,
+                blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::closedByItsLog));
+        rpc.serve(
                 SpillFiles.READ,
                 request ->
                         on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.spills(request.bytes())));

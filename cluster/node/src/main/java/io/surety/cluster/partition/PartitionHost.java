@@ -262,10 +262,19 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         return CompletableFuture.completedFuture(partition.supplySpills(request));
     }
 
-    public CompletableFuture<Traffic> traffic() {
+    public CompletableFuture<Long> closedByItsLog() {
+        requireCurrentLog();
+        return CompletableFuture.completedFuture(partition.closedThrough());
+    }
+
+    private void requireCurrentLog() {
         if (deleted || partition.group().status().waitingFor() != null) {
             throw SuretyException.unavailable(groupName + " is not current here");
         }
+    }
+
+    public CompletableFuture<Traffic> traffic() {
+        requireCurrentLog();
         return CompletableFuture.completedFuture(
                 Traffic.of(partition.blocks(), context.blocksFloor(), partition.closedThrough()));
     }

@@ -34,6 +34,7 @@ final class RingPart implements Site<CountsMerge> {
     private final Feed ring;
     private final Runnable onGrowth;
     private final OperatorHost<CountsMerge> host;
+    private final EarlierCounts earlier;
     private final RecentSlides recent = new RecentSlides();
     private CountsEntry counts;
     private long lastSafe = Long.MIN_VALUE;
@@ -47,6 +48,10 @@ final class RingPart implements Site<CountsMerge> {
         this.counts = counts;
         this.ring = ring;
         this.onGrowth = onGrowth;
+        this.earlier = new EarlierCounts(services, loop, stream.id(), ring, () -> {
+            skipTo(lastSafe);
+            onGrowth.run();
+        });
         Job job = new Job(counts.id(), WORK, HashRange.ALL, counts.start());
         this.host = new OperatorHost<>(
                 services.hosting(), loop, loop, job, ring.id().family(), this);
@@ -88,6 +93,7 @@ final class RingPart implements Site<CountsMerge> {
     }
 
     void stop() {
+        earlier.stop();
         host.delete();
     }
 
@@ -121,7 +127,7 @@ final class RingPart implements Site<CountsMerge> {
 
         @Override
         public @Nullable Delivery past(long slide) {
-            if (!inputs.follow(slide)) {
+            if (!inputs.follow(slide) || !earlier.mayCountPast(slide)) {
                 return null;
             }
             CountsEntry.Layout layout = counts.layoutAt(slide + 1).orElseThrow();
