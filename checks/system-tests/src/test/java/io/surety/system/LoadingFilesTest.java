@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/loading-files.md, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -145,7 +144,7 @@ class LoadingFilesTest {
         Files.writeString(dir.resolve("correction.csv"), "meter,owner,rate\nm1,new,1\n");
         try (Site site = RealCluster.start(dir)) {
             site.api().apply(JOINED.replace("manual", "wall").replace("MINUTE", "SECOND"), false);
-            run(site, "ingest owners export.csv");
+            assertThat(run(site, "ingest owners export.csv --set since=now")).contains(" 0 refused");
             run(site, "ingest owners correction.csv");
             long second = System.currentTimeMillis() / 1_000 + 9;
             Files.writeString(dir.resolve("a.csv"), "ts,meter,load\n" + second + ",m1,1\n");
@@ -158,26 +157,44 @@ class LoadingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a manual clock is read only once", withExceptions = AssertionError.class)
     void aPipesRowsFollowAManualClock() throws IOException, InterruptedException {
         try (Site site = RealCluster.start(dir)) {
             site.api().apply(JOINED, false);
             site.api().advanceClock("owners", 1_800_000_000_000L);
-            Process load =
-                    command(site, "ingest owners").redirectErrorStream(true).start();
+            Process load = command(site, "ingest owners --set since=now")
+                    .redirectErrorStream(true)
+                    .start();
             try (Writer pipe = load.outputWriter()) {
                 pipe.write("meter,owner,rate,notes\na,ann,2,\n");
                 // More than a pipe and its buffers hold, so the first row has then been read.
                 pipe.write("b,bo,2," + "n".repeat(900_000) + "\n");
                 pipe.flush();
+                site.localCluster().orElseThrow().kill(0);
                 site.api().advanceClock("owners", 1_800_000_004_000L);
                 pipe.write("a,al,2,\n");
             }
-            assertThat(load.inputReader().readAllAsString()).doesNotContain("conflict");
+            assertThat(load.inputReader().readAllAsString()).contains(" 0 refused");
+            site.api().advanceClock("owners", 1_900_000_000_000L);
+            Files.writeString(dir.resolve("a.csv"), "ts,meter,load\n1800000003,a,1\n1800000005,a,8\n");
+            run(site, "ingest s a.csv --replay");
+            assertThat(run(site, "results bills --from 1800000060 --limit 1 --format csv"))
+                    .contains("1800000060,al,8,16,");
         }
     }
 
-    /** It is too long to be read ahead, as a pipe is. */
+    /** A pipe would give the key's second row a later time, and save it. */
+    @Test
+    void aFileOnStandardInputHasOneTime() throws IOException, InterruptedException {
+        Path file = Files.writeString(dir.resolve("owners.csv"), "meter,owner,rate\n" + "a,ann,2\n".repeat(5_000));
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply(JOINED.replace("manual", "wall"), false);
+            Process load =
+                    command(site, "ingest owners").redirectInput(file.toFile()).start();
+            assertThat(load.inputReader().readAllAsString())
+                    .containsPattern("^(1 saved, 4,999|0 saved, 5,000) duplicate, 0 refused");
+        }
+    }
+
     @Test
     void aDamagedGzipFileOnStandardInputSavesNoWrongValue() throws IOException, InterruptedException {
         File file = dir.resolve("a.csv.gz").toFile();
@@ -271,7 +288,8 @@ class LoadingFilesTest {
 
     private ProcessBuilder command(Site site, String arguments) throws IOException {
         List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
-        command.addAll(List.of((arguments + " --url " + site.api().urls().getFirst()).split(" ", -1)));
+        command.addAll(
+                List.of((arguments + " --url " + String.join(",", site.api().urls())).split(" ", -1)));
         ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
         builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
         return builder;

@@ -4,10 +4,12 @@ import io.surety.api.ClusterStatus;
 import io.surety.cli.http.Documents;
 import io.surety.cli.ingest.Destination;
 import io.surety.cli.ingest.Inputs;
+import io.surety.cli.ingest.LiveGzip;
 import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
+import io.surety.cli.ingest.TableClock;
 import io.surety.cli.ingest.TableStamp;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Parameters;
 final class IngestCommand implements Callable<Integer> {
     private static final int SOME_REFUSED = 3;
     private static final long SORT_MEMORY_BYTES = 64 << 20;
+    private static final long LEAST_GZIP_WAIT_MS = 1_000;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     // One batch at a time for each partition, so that the earlier line always wins an identity.
     private static final ClientOptions IN_ORDER =
@@ -101,27 +104,19 @@ final class IngestCommand implements Callable<Integer> {
                     writer.schema(),
                     sources.stream().map(Source::name).toList(),
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
+            boolean wallClock = status.streams().stream()
+                    .anyMatch(each -> each.name().equals(stream) && each.clock().equals("wall"));
             try (report;
-                    Inputs inputs = new Inputs(checksumPatience(writer.schema()));
+                    Inputs inputs = inputs(sources, writer.schema(), wallClock);
                     TableStamp stamp = writer.schema().ofTable() && !replay
-                            ? TableStamp.of(
-                                    TableStamp.loadMs(sources, inputs),
-                                    streamIn(Documents.status(api)),
-                                    writer.schema(),
-                                    notesDirectory("stamps", status, writer))
+                            ? new TableStamp(
+                                    TableClock.of(api, stream, PATIENCE),
+                                    wallClock ? TableStamp.leadMs(sources, inputs, writer.schema()) : 0)
                             : null;
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
-                readAll(
-                        sources,
-                        inputs,
-                        load,
-                        writer.schema(),
-                        status.streams().stream()
-                                .anyMatch(each -> each.name().equals(stream)
-                                        && each.clock().equals("wall")),
-                        stamp);
+                readAll(sources, inputs, load, writer.schema(), wallClock, stamp);
                 load.finish();
             } catch (SuretyException e) {
                 if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
@@ -166,9 +161,6 @@ final class IngestCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         List<Text> texts = new ArrayList<>();
         for (Source source : sources) {
-            if (replay) {
-                inputs.keep(source, scratchDirectory());
-            }
             texts.add(new Text(
                     Objects.requireNonNullElse(layout.format, source.formatByName()),
                     () -> inputs.openAgain(source),
@@ -183,9 +175,22 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    /** It leaves a live pipe's rows most of their lateness. */
-    private static Duration checksumPatience(StreamSchema schema) {
-        return Duration.ofMillis(Math.clamp(schema.latenessMs() / 5, 200, 10_000));
+    private Inputs inputs(List<Source> sources, StreamSchema schema, boolean wallClock) throws IOException {
+        Duration wait = Duration.ofMillis(Math.max(schema.latenessMs(), LEAST_GZIP_WAIT_MS));
+        String held =
+                "its rows have waited " + wait.toSeconds() + " s for the checksum at the end of their gzip member";
+        String advice = " To send rows as they come, unchecked, put 'gzip -dc |' in front.";
+        Inputs inputs = new Inputs(scratchDirectory(), new LiveGzip.Overdue(wait, () -> {
+            // A table's rows may have no time yet, and a manual clock waits.
+            if (wallClock && !schema.ofTable()) {
+                throw new IOException(held + ", and would be late." + advice);
+            }
+            System.err.println("The pipe is gzipped, and " + held + "." + advice);
+        }));
+        for (Source source : sources) {
+            inputs.keep(source, replay);
+        }
+        return inputs;
     }
 
     private Replay.Settings replaySettings(ClusterStatus status, StreamWriter writer) {
@@ -194,7 +199,7 @@ final class IngestCommand implements Callable<Integer> {
                 maxGapDays == null ? null : Duration.ofDays(maxGapDays),
                 keepOpen,
                 skipOld,
-                notesDirectory("replays", status, writer),
+                notesDirectory(status, writer),
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 scratchDirectory(),
                 Instant.now(),
@@ -202,9 +207,9 @@ final class IngestCommand implements Callable<Integer> {
     }
 
     /** A stream's id is never used again, so a later stream of this name starts with no notes. */
-    private static Path notesDirectory(String kind, ClusterStatus status, StreamWriter writer) {
+    private static Path notesDirectory(ClusterStatus status, StreamWriter writer) {
         Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
-        return state.resolve("surety", kind, status.cluster() + "-" + writer.streamId());
+        return state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId());
     }
 
     private static Path scratchDirectory() {

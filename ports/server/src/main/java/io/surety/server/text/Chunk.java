@@ -26,6 +26,9 @@ public record Chunk(
     /** The last column of a file of refused rows. Beside text in it, neither a null nor a decimal mark is assumed. */
     public static final String SET_ASIDE = "refused_text";
 
+    /** The time of a table's row that has none, until its sender dates it. See {@link TextSeries#takeUndated}. */
+    public static final long UNDATED = Long.MIN_VALUE;
+
     public int rows() {
         return readings.size() + invalid.size();
     }

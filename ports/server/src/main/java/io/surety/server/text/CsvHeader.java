@@ -9,18 +9,23 @@ import java.util.Locale;
 import java.util.StringTokenizer;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which column each field fills.
  *
  * @param namedFields the fields up to the last one that every row must have
  */
-record CsvHeader(int[] columnOfField, int namedFields) {
+record CsvHeader(List<String> names, int[] columnOfField, int namedFields) {
     /** In place of a column, for a field that is joined to the time's next one. */
     static final int PART_OF_TIME = -2;
     /** In place of a column, for {@link Chunk#SET_ASIDE}. */
     static final int SET_ASIDE = -3;
 
+    static final String LOOKS_LIKE_JSON =
+            "this looks like JSON, which is read with the option format ndjson, or as application/x-ndjson";
+
+    private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{\\s*(\"|$)");
     private static final char[] OTHER_SEPARATORS = {';', '\t', '|', ' '};
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
     private static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[+-]?\\d+,\\d+\\s*");
@@ -40,6 +45,10 @@ record CsvHeader(int[] columnOfField, int namedFields) {
             }
         }
         return best;
+    }
+
+    static boolean opensJsonObject(@Nullable String line) {
+        return line != null && JSON_START.matcher(line).lookingAt();
     }
 
     /** The columns of the leading fields that each fill one. */
@@ -150,7 +159,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
                                         ? " is filled by an option, but is also in "
                                         : " appears twice in ")
                                 + source);
-            } else if (count == 0 && rows.requires(column) && !rows.stamps(column)) {
+            } else if (count == 0 && rows.requires(column) && !rows.mayBeUndated(column)) {
                 missing.add(rows.name(column));
             }
         }
@@ -169,7 +178,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         while (named > 1 && names.get(named - 1).isBlank()) {
             named--;
         }
-        return new CsvHeader(columnOfField, named);
+        return new CsvHeader(List.copyOf(names), columnOfField, named);
     }
 
     /** Without the last ones that fill appended columns. */
@@ -193,7 +202,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         } else if (start.startsWith("\u001f") && Decoding.lostBytes(start)) {
             return Gzip.NOT_INFLATED;
         } else if (start.startsWith("{") || start.startsWith("[")) {
-            return "this looks like JSON, which is read as the format ndjson";
+            return LOOKS_LIKE_JSON;
         }
         return "if this line is a title, pass over the lines above the header with the option skip;"
                 + " if there is no header, name the fields with the option columns;"

@@ -100,7 +100,7 @@ final class CsvReadings implements TextReader {
             while (read > 0 && columns[read - 1] == RowBuilder.IGNORED) {
                 read--;
             }
-            CsvHeader lenient = new CsvHeader(columns, read);
+            CsvHeader lenient = new CsvHeader(header.names(), columns, read);
             quotedLines = new QuotedLines(text -> {
                 CsvReadings reader = new CsvReadings(new Lines(text), scratch, options, null);
                 reader.separator = separator;
@@ -174,6 +174,10 @@ final class CsvReadings implements TextReader {
         do {
             text = lines.get(++first);
         } while (text != null && text.isBlank());
+        if (header == null && CsvHeader.opensJsonObject(text)) {
+            line = first;
+            throw badHeader(CsvHeader.LOOKS_LIKE_JSON);
+        }
         Character stated = options.separator();
         if (text != null && text.length() == "sep=;".length() && text.startsWith("sep=")) {
             // A note for spreadsheets.
@@ -301,9 +305,10 @@ final class CsvReadings implements TextReader {
         } else if (header == null) {
             throw badHeader(STRAY_QUOTE);
         }
-        rows.countRestart(line, lines.charsReadFrom(line), STRAY_QUOTE);
+        String cause = CsvHeader.opensJsonObject(lines.get(line)) ? CsvHeader.LOOKS_LIKE_JSON : STRAY_QUOTE;
+        rows.countRestart(line, lines.charsReadFrom(line), cause);
         rows.begin(line);
-        refuseLine(STRAY_QUOTE);
+        refuseLine(cause);
         parseFrom(line + 1);
     }
 
@@ -431,8 +436,13 @@ final class CsvReadings implements TextReader {
                 rows.takeSetAside(new String(text, from, to - from));
             } else if (column != RowBuilder.IGNORED) {
                 rows.set(column, text, from, to);
-            } else {
-                rows.passOver(text, from, to);
+            } else if (count < header.names().size()
+                    && (from < to || count < header.namedFields())
+                    && rows.mayBeUndated(rows.timeColumn())) {
+                rows.passOverField(header.names().get(count));
+                if (rows.keepsText()) {
+                    rows.mention(new String(text, from, to - from));
+                }
             }
         }
 

@@ -155,9 +155,8 @@ final class DecimalMarks {
         }
         DecimalMarks all = new DecimalMarks(stated, null, schema);
         // A table's file may have no times.
-        Stamp anyTime = schema.ofTable() ? new Stamp(() -> 0) : null;
         text.survey(
-                new RowBuilder(schema, text.options(), 0, all, null).stamping(anyTime),
+                new RowBuilder(schema, text.options(), 0, all, null).takingUndated(schema.ofTable()),
                 () -> mayStop && all.showsMark[column]);
         unsurveyed = mayStop && all.showsMark[column] ? text : null;
         for (int each = 0; each < hasWhole.length; each++) {

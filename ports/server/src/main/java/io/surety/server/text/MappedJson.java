@@ -246,7 +246,7 @@ final class MappedJson {
             if (column != RowBuilder.IGNORED) {
                 fill(json, rows, column, "its value", member);
             } else {
-                rows.passOverField();
+                rows.passOverField(json.nameOf(member));
             }
         }
     }

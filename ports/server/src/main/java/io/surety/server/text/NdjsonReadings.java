@@ -179,7 +179,7 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
         if (token == JsonToken.PROPERTY_NAME) {
             column = depth == 1 ? columnOf(parser.currentName()) : RowBuilder.IGNORED;
             if (column == RowBuilder.IGNORED) {
-                rows.passOverField();
+                rows.passOverField(parser.currentName());
                 mention();
             }
             return;
@@ -195,10 +195,6 @@ final class NdjsonReadings implements TextReader, AutoCloseable {
             rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
             mention();
         } else if (token.isScalarValue()) {
-            if (depth == 1 && rows.stamps(rows.timeColumn())) {
-                char[] text = parser.getString().toCharArray();
-                rows.passOver(text, 0, text.length);
-            }
             mention();
         }
         column = RowBuilder.IGNORED;

@@ -10,7 +10,6 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects fields into rows and rows into chunks, whatever the format. */
 final class RowBuilder {
     static final int IGNORED = -1;
+
+    /** In place of a table's time, it asks for the table's clock. */
+    private static final String NOW = "now";
 
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
@@ -53,9 +55,7 @@ final class RowBuilder {
     private DecimalMarks marks;
     private boolean reusesArrays;
     private int lastChunkRows;
-    private @Nullable Stamp stamp;
-    private boolean awaitsStamp;
-    private @Nullable String otherTime;
+    private boolean takesUndated;
     private long sequence;
     private long lastSequence;
     private ReadingBatch readings;
@@ -69,7 +69,7 @@ final class RowBuilder {
     private long begun;
     private int filled;
     private boolean open;
-    private boolean hasUnknownField;
+    private @Nullable String unknownField;
     private String setAsideBefore = "";
     private @Nullable String problem;
     private int quotedValues;
@@ -147,12 +147,11 @@ final class RowBuilder {
 
     /** Another for the same stream and options, on which lines can be tried. */
     RowBuilder scratch() {
-        return new RowBuilder(schema, options, 0).stamping(stamp);
+        return new RowBuilder(schema, options, 0).takingUndated(takesUndated);
     }
 
     /** Those of the row that has been begun; empty if it is invalid. */
     List<Object> values() {
-        fillStamp();
         return problem != null || !unfilled().isEmpty()
                 ? List.of()
                 : readings.valuesOf(reading, IntStream.range(0, columnCount()));
@@ -167,14 +166,14 @@ final class RowBuilder {
         return constants[column] != null || (options.autoSequence() && column == schema.sequenceColumn());
     }
 
-    /** Gives a time to rows that have none. */
-    RowBuilder stamping(@Nullable Stamp given) {
-        stamp = given;
+    /** Whether rows with no time get {@link Chunk#UNDATED}. */
+    RowBuilder takingUndated(boolean takes) {
+        takesUndated = takes;
         return this;
     }
 
-    boolean stamps(int column) {
-        return column == timeColumn && stamp != null;
+    boolean mayBeUndated(int column) {
+        return column == timeColumn && takesUndated;
     }
 
     int rows() {
@@ -210,9 +209,7 @@ final class RowBuilder {
         rowOfReading[reading] = rows;
         problem = null;
         filled = 0;
-        hasUnknownField = false;
-        awaitsStamp = false;
-        otherTime = null;
+        unknownField = null;
         if (keepText) {
             kept.clear();
         }
@@ -238,12 +235,11 @@ final class RowBuilder {
 
     void set(int column, char[] text, int from, int to) {
         String cause = parser.parse(text, from, to, readings, reading, column);
-        if (cause != null
-                && stamp != null
-                && column == timeColumn
-                && Stamp.NOW.equals(new String(text, from, to - from))) {
-            awaitsStamp = true;
+        if (cause != null && mayBeUndated(column) && NOW.equals(new String(text, from, to - from))) {
+            readings.longs(timeColumn)[reading] = Chunk.UNDATED;
             cause = null;
+        } else if (cause == null && mayBeUndated(column) && readings.longs(column)[reading] == Chunk.UNDATED) {
+            cause = "is out of range";
         }
         if (cause != null || filledIn[column] == begun || keepText) {
             note(column, text, from, to, cause);
@@ -275,16 +271,9 @@ final class RowBuilder {
         }
     }
 
-    /** Notes a field that names no column. It may be a misspelt one, so no missing value is then taken for a null. */
-    void passOverField() {
-        hasUnknownField = true;
-    }
-
-    /** Sees the value of a field that names no column. */
-    void passOver(char[] text, int from, int to) {
-        if (stamp != null && stamp.mayBeTime(CharBuffer.wrap(text, from, to - from), schema)) {
-            otherTime = new String(text, from, to - from);
-        }
+    /** Notes a field that names no column. It may be one under another name, so no null or time is then assumed. */
+    void passOverField(String name) {
+        unknownField = name;
     }
 
     boolean keepsText() {
@@ -405,7 +394,6 @@ final class RowBuilder {
                 fillMissing(column);
             }
         }
-        fillStamp();
         String doubt = problem == null && placer != null
                 ? placer.place(readings, reading, rowsBeforeChunk + rows, parser.times.repeatMs())
                 : null;
@@ -424,29 +412,20 @@ final class RowBuilder {
         rows++;
     }
 
-    /** Not before the row's last field, since a parser may begin a row and then wait for its bytes. */
-    private void fillStamp() {
-        if (awaitsStamp && stamp != null) {
-            readings.longs(timeColumn)[reading] = stamp.timeMs();
-        }
-    }
-
     private void fillMissing(int column) {
-        if (otherTime != null && column == timeColumn) {
-            kept.setAside(otherTime);
-            fail(
+        if (mayBeUndated(column) && unknownField != null) {
+            refuse(
                     column,
-                    "is missing beside " + quoted(otherTime) + ", so the row " + Chunk.TWO_WAYS
-                            + ": if that is its time, name the field " + name(column)
-                            + ", and otherwise use the option set "
-                            + name(column) + "=" + Stamp.NOW);
-        } else if (stamp != null && column == timeColumn) {
-            awaitsStamp = true;
-            kept.put(column, Stamp.NOW);
+                    "is missing beside the field " + quoted(unknownField) + ", which names no column, so the row "
+                            + Chunk.TWO_WAYS + ": if a field holds its time, name that " + name(column)
+                            + ", and otherwise use the option set " + name(column) + "=" + NOW);
+        } else if (mayBeUndated(column)) {
+            readings.longs(timeColumn)[reading] = Chunk.UNDATED;
+            kept.put(column, NOW);
             filled++;
         } else if (!mayBeNull(column)) {
             fail(column, "is missing");
-        } else if (hasUnknownField) {
+        } else if (unknownField != null) {
             refuse(column, "is missing beside a field that names no column; write null if it has no value");
         } else {
             setNull(column);
@@ -494,7 +473,7 @@ final class RowBuilder {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
         }
         constants[column] = value.toCharArray();
-        if (schema.ofTable() && column == timeColumn && value.equals(Stamp.NOW)) {
+        if (schema.ofTable() && column == timeColumn && value.equals(NOW)) {
             return;
         }
         // It comes from a topic, an address or a command line.

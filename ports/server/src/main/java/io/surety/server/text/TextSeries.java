@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ public final class TextSeries {
     private final List<Text> texts;
     private final Supplier<OptionalLong> wallClockMs;
     private @Nullable RepeatedTimes repeatedTimes;
-    private @Nullable Stamp stamp;
+    private boolean takesUndated;
 
     /** @param wallClockMs empty unless the stream follows the wall clock */
     public TextSeries(StreamSchema schema, List<Text> texts, Supplier<OptionalLong> wallClockMs) {
@@ -24,9 +23,9 @@ public final class TextSeries {
         this.wallClockMs = wallClockMs;
     }
 
-    /** Gives a time to rows that have none, in the texts that are opened from now on. */
-    public void stampWith(LongSupplier timeMs) {
-        stamp = new Stamp(timeMs);
+    /** Gives {@link Chunk#UNDATED} to rows that have no time, in the texts that are opened from now on. */
+    public void takeUndated() {
+        takesUndated = true;
     }
 
     /** Reads one of the texts from an input, which the caller closes. */
@@ -34,7 +33,9 @@ public final class TextSeries {
         Text text = texts.get(index);
         DecimalMarks marks = new DecimalMarks(text.options().decimalMark(), text.live() ? null : text, schema);
         return text.read(
-                in, new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index)).stamping(stamp));
+                in,
+                new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index))
+                        .takingUndated(takesUndated));
     }
 
     private RepeatedTimes.@Nullable Placer placerOf(int index) {

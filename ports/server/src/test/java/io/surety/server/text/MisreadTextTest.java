@@ -584,6 +584,25 @@ class MisreadTextTest {
         assertThat(read(CSV, text).readings().size()).isEqualTo(ofFile);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                OBJECT,
+                "[" + OBJECT + "]",
+                "\n { \"ts\" : 1 , \"device\" : \"a\" , \"load\" : 1 }",
+                "[\n" + OBJECT + "\n]",
+                "[{\n\"ts\":1}]"
+            })
+    void jsonThatIsReadAsCsvIsNamed(String json) {
+        assertThatThrownBy(() -> read(CSV, json + "\n")).hasMessageContaining("looks like JSON");
+    }
+
+    @Test
+    void soItIsInPlaceOfRowsWithNoHeader() throws IOException {
+        columns = List.of("ts", "device", "load");
+        assertThat(describe(read(CSV, OBJECT + "\n"))).contains("looks like JSON");
+    }
+
     @Test
     void aRowWithAnotherSeparatorNamesIt() throws IOException {
         columns = List.of("ts", "device", "load");

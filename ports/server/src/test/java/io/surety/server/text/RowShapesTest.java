@@ -137,15 +137,29 @@ class RowShapesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2027-01-15T09:00:00Z", "2027-01-15", "15.01.2027 09:00", "1800003600"})
+    @ValueSource(
+            strings = {
+                "2027-01-15T09:00:00Z",
+                "2027-01-15",
+                "15.01.2027 09:00",
+                "1800003600",
+                "1800003600000",
+                "46402.375",
+                "Jan 15",
+                ""
+            })
     void aTablesRowIsNotStampedBesideWhatMayBeItsTime(String time) throws IOException {
         manifest = manifest.replace("streams", "tables");
         String text = "valid_from,id,load\n" + time + ",1,2\n";
         assertThat(read(CSV, text)).containsExactly("doubt");
         assertThat(read(NDJSON, "{'from':'" + time + "','id':1,'load':2}")).containsExactly("doubt");
-        assertThat(read(CSV, "note,zip,id,load\nnew,80331,1,2\n")).containsExactly("2000");
+        assertThat(read(NDJSON, "{'meta':{'at':['" + time + "']},'id':1,'load':2}"))
+                .containsExactly("doubt");
+        assertThat(read(CSV, ",id,load\n" + time + ",1,2\n")).containsExactly("doubt");
+        assertThat(read(CSV, "id,load,\n1,2,\n1,2,46402\n")).containsExactly("2000", "doubt");
         constants = Map.of("ts", "now");
         assertThat(read(CSV, text)).containsExactly("2000");
+        assertThat(read(CSV, "note,zip,id,load\nnew,80331,1,2\n")).containsExactly("2000");
     }
 
     @ParameterizedTest
@@ -198,7 +212,7 @@ class RowShapesTest {
         Text text = Text.inMemory(format, lines.replace('\'', '"').getBytes(UTF_8), options);
         TextSeries series = new TextSeries(schema, List.of(text), OptionalLong::empty);
         if (schema.ofTable()) {
-            series.stampWith(() -> 1_800_000_000_000L);
+            series.takeUndated();
         }
         Chunk chunk = series.open(0, text.content().open()).read(1000);
         String[] shown = new String[chunk.rows()];

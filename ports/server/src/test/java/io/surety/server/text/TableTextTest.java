@@ -9,6 +9,7 @@ import io.surety.sql.ManifestCompiler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -49,7 +50,7 @@ class TableTextTest {
             CSV    | home,feeder,fuse/ "1" ,\\N,3           | column feeder: \\N could be read two ways
             CSV    | home,feeder,fuse/1,"\\N",3             | 7 1 \\N 3
             CSV    | home,feeder,fuse/1, "\\N" ,3           | 7 1 \\N 3
-            CSV    | home,feeder,fuse,x/1,\\North\\,3,\\N   | 7 1 \\North\\ 3
+            CSV    | since,home,feeder,fuse,x/2,1,\\North\\,3,\\N | 2000 1 \\North\\ 3
             CSV    | home,feeder,fuse,x/1,a,3,"/2,\\N,3,b"  | lines 2 to 3 could be read two ways
             NDJSON | {"home":1,"feeder":"\\\\N"}            | 7 1 \\N null
             """)
@@ -81,8 +82,10 @@ class TableTextTest {
                 TextOptions.DEFAULTS,
                 false);
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
-        series.stampWith(() -> 7);
+        series.takeUndated();
         Chunk chunk = series.open(0, text.content().open()).read(9);
+        long[] timesMs = chunk.readings().longs(0);
+        Arrays.setAll(timesMs, row -> timesMs[row] == Chunk.UNDATED ? 7 : timesMs[row]);
         ReadingBatch rows = ReadingBatch.decode(HOMES, chunk.readings().encode());
         return rows.size() == 0
                 ? chunk.invalid().getFirst().detail()

@@ -1,9 +1,5 @@
 package io.surety.cli.ingest;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.surety.protocol.SuretyException;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.Gzip;
@@ -14,40 +10,44 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a load's sources. It can keep a copy of a pipe, which may then be read twice as a file can. */
 public final class Inputs implements Closeable {
     private static final int CHUNK_ROWS = 1 << 15;
-    private static final long READ_AHEAD_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-    private final Map<Source, FileChannel> copies = new HashMap<>();
-    private final Map<Source, Long> checkedBytes = new HashMap<>();
-    private final Duration patience;
-
-    /** @param patience how long a gzipped pipe's first rows may wait for its checksum */
-    public Inputs(Duration patience) {
-        this.patience = patience;
+    /** The part of an open file that a source stands for. */
+    private record Copy(FileChannel file, long start, long bytes) {
+        static Copy ofRest(FileChannel file) throws IOException {
+            return new Copy(file, file.position(), Math.max(0, file.size() - file.position()));
+        }
     }
 
-    /** Reads a pipe to its end. The copy has no name, so not even a kill leaves it behind. */
-    public void keep(Source source, Path directory) throws IOException {
-        if (isLive(source)) {
-            FileChannel copy =
-                    FileChannel.open(Files.createTempFile(directory, "surety-", ".pipe"), READ, WRITE, DELETE_ON_CLOSE);
-            copies.put(source, copy);
+    private final Map<Source, Copy> copies = new HashMap<>();
+    private final Map<Source, Long> checkedBytes = new HashMap<>();
+    private final Path scratch;
+    private final LiveGzip.Overdue overdue;
+
+    /** @param scratch the directory for copies */
+    public Inputs(Path scratch, LiveGzip.Overdue overdue) {
+        this.scratch = scratch;
+        this.overdue = overdue;
+    }
+
+    /** Makes a file of standard input if it is one, and of any pipe if that is to be read to its end first. */
+    public void keep(Source source, boolean anyPipe) throws IOException {
+        FileChannel redirected = isLive(source) ? source.redirectedFile() : null;
+        if (redirected != null) {
+            copies.put(source, Copy.ofRest(redirected));
+        } else if (anyPipe && isLive(source)) {
             try (InputStream in = source.openRaw()) {
-                in.transferTo(Channels.newOutputStream(copy));
+                copies.put(source, Copy.ofRest(Spool.of(in, scratch)));
             }
         }
     }
@@ -60,10 +60,11 @@ public final class Inputs implements Closeable {
     public void read(int file, Source source, TextSeries texts, @Nullable TableStamp stamp, Load load)
             throws IOException, InterruptedException {
         var _ = check(source);
-        try (Pipe pipe = isLive(source) ? new Pipe(openPipe(source), stamp == null ? () -> {} : stamp::renew) : null;
-                InputStream in = pipe != null ? pipe.text() : open(source)) {
+        boolean live = isLive(source);
+        try (Pipe pipe = live ? new Pipe(LiveGzip.textOf(source.openRaw(), scratch, overdue)) : null;
+                InputStream in = pipe != null ? pipe : open(source)) {
             if (stamp != null) {
-                texts.stampWith(() -> stamp.timeMs(pipe != null));
+                texts.takeUndated();
             }
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
@@ -71,18 +72,28 @@ public final class Inputs implements Closeable {
                 pipe.passOn = () -> {
                     Chunk finished = reader.takeFinished();
                     if (finished.rows() > 0) {
-                        load.add(file, finished);
+                        load.add(file, dated(finished, stamp, true));
                     }
                 };
             }
-            for (Chunk chunk = reader.read(CHUNK_ROWS); chunk.rows() > 0; chunk = reader.read(CHUNK_ROWS)) {
-                load.add(file, chunk);
+            int rows = live && stamp != null ? TableStamp.PIPED_ROWS : CHUNK_ROWS;
+            for (Chunk chunk = reader.read(rows); chunk.rows() > 0; chunk = reader.read(rows)) {
+                load.add(file, dated(chunk, stamp, live));
             }
         } catch (SuretyException e) {
             throw new SuretyException(e.code(), source.name() + ": " + e.detail());
         } catch (IOException e) {
             throw source.named(e);
         }
+    }
+
+    private static Chunk dated(Chunk chunk, @Nullable TableStamp stamp, boolean live) throws InterruptedException {
+        if (stamp != null && live) {
+            stamp.datePipedRows(chunk.readings());
+        } else if (stamp != null) {
+            stamp.dateFileRows(chunk.readings());
+        }
+        return chunk;
     }
 
     private InputStream open(Source source) throws IOException {
@@ -95,8 +106,10 @@ public final class Inputs implements Closeable {
     }
 
     private InputStream openRaw(Source source) throws IOException {
-        FileChannel copy = copies.get(source);
-        return copy == null ? source.openRaw() : new BoundedSeekableByteChannelInputStream(0, copy.size(), copy);
+        Copy copy = copies.get(source);
+        return copy == null
+                ? source.openRaw()
+                : new BoundedSeekableByteChannelInputStream(copy.start, copy.bytes, copy.file);
     }
 
     /**
@@ -115,36 +128,8 @@ public final class Inputs implements Closeable {
     }
 
     private long rawBytes(Source source) throws IOException {
-        FileChannel copy = copies.get(source);
-        return copy == null ? Files.size(Path.of(source.path())) : copy.size();
-    }
-
-    /** A pipe may never end, so only one that does so soon, or is really a file, is checked first. */
-    private InputStream openPipe(Source source) throws IOException {
-        FileChannel file = source.redirectedFile();
-        if (file != null) {
-            checkRestOf(file);
-            return source.openRaw();
-        }
-        BufferedInputStream raw = new BufferedInputStream(source.openRaw());
-        if (!Source.isGzipped(raw)) {
-            return raw;
-        }
-        ReadAhead pipe = new ReadAhead(raw, patience, READ_AHEAD_BYTES);
-        InputStream whole = pipe.whole();
-        if (whole != null) {
-            var _ = inflatedBytes(whole);
-        }
-        return pipe;
-    }
-
-    private static void checkRestOf(FileChannel file) throws IOException {
-        long start = file.position();
-        BufferedInputStream rest = new BufferedInputStream(CloseShieldInputStream.wrap(Channels.newInputStream(file)));
-        if (Source.isGzipped(rest)) {
-            var _ = inflatedBytes(rest);
-        }
-        file.position(start);
+        Copy copy = copies.get(source);
+        return copy == null ? Files.size(Path.of(source.path())) : copy.bytes;
     }
 
     private static long inflatedBytes(InputStream gzipped) throws IOException {
@@ -155,8 +140,8 @@ public final class Inputs implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (FileChannel copy : copies.values()) {
-            copy.close();
+        for (Copy copy : copies.values()) {
+            copy.file.close();
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.surety.api.ClockMove;
 import io.surety.api.ClockState;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -70,24 +71,34 @@ final class LoadNotes implements Closeable {
     static long digest(Batch batch, int row) {
         long hash = 0;
         for (int column = 0; column < batch.readings.schema().columns().size(); column++) {
-            String[] texts = batch.readings.strings(column);
-            if (column >= batch.readings.schema().requiredColumns()) {
+            if (column < batch.readings.schema().requiredColumns()) {
+                hash = mixField(hash, batch.readings, row, column);
+            } else if (!batch.readings.isNull(row, column)) {
                 // A null leaves it as it was before the column was appended.
-                hash = batch.readings.isNull(row, column)
-                        ? hash
-                        : mix(mix(hash, column), batch.readings.longs(column)[row]);
-                continue;
-            }
-            if (texts.length == 0) {
-                hash = mix(hash, batch.readings.longs(column)[row]);
-                continue;
-            }
-            hash = mix(hash, texts[row].length());
-            for (int index = 0; index < texts[row].length(); index++) {
-                hash = mix(hash, texts[row].charAt(index));
+                hash = mix(mix(hash, column), batch.readings.longs(column)[row]);
             }
         }
         return hash & ~CONFLICT;
+    }
+
+    static long keyDigest(ReadingBatch readings, int row) {
+        long hash = 0;
+        for (int column : readings.schema().keyColumns()) {
+            hash = mixField(hash, readings, row, column);
+        }
+        return hash;
+    }
+
+    private static long mixField(long before, ReadingBatch readings, int row, int column) {
+        String[] texts = readings.strings(column);
+        if (texts.length == 0) {
+            return mix(before, readings.longs(column)[row]);
+        }
+        long hash = mix(before, texts[row].length());
+        for (int index = 0; index < texts[row].length(); index++) {
+            hash = mix(hash, texts[row].charAt(index));
+        }
+        return hash;
     }
 
     private static long mix(long hash, long value) {

@@ -1,7 +1,6 @@
 package io.surety.cli.ingest;
 
 import io.surety.protocol.SuretyException;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -23,38 +22,18 @@ final class Pipe extends ProxyInputStream {
     Step passOn = () -> {};
     Idler idler = () -> false;
 
-    private final Runnable resumed;
-    private boolean waited = true;
-
-    /** @param resumed runs when the first bytes have come, and the first after each wait, before they are parsed */
-    Pipe(InputStream in, Runnable resumed) {
-        super(in);
-        this.resumed = resumed;
-    }
-
-    /** Its bytes, inflated if they are gzip. */
-    InputStream text() throws IOException {
-        BufferedInputStream raw = new BufferedInputStream(this, Source.BUFFER_BYTES);
-        return Source.isGzipped(raw) ? new LiveGzip(raw) : raw;
+    Pipe(InputStream text) {
+        super(text);
     }
 
     @Override
     protected void beforeRead(int bytes) throws IOException {
         if (in.available() == 0) {
-            waited = true;
             passRowsOn();
             boolean busy = true;
             while (busy && in.available() == 0) {
                 busy = idler.idle();
             }
-        }
-    }
-
-    @Override
-    protected void afterRead(int bytes) {
-        if (waited && bytes > 0) {
-            waited = false;
-            resumed.run();
         }
     }
 

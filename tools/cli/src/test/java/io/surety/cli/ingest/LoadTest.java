@@ -194,7 +194,7 @@ class LoadTest {
     private final StringWriter refused = new StringWriter();
     private final List<String> notes = new ArrayList<>();
     private @Nullable Duration maxGap;
-    private Duration checksumPatience = Duration.ofMinutes(1);
+    private LiveGzip.Overdue overdue = PipeTest.NEVER;
     private boolean skipOld;
     private boolean keepOpen;
     private String notesName = "log";
@@ -790,15 +790,12 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a sound pipe that never ends begins with the same bytes",
-            withExceptions = AssertionError.class)
-    void norOfAPipeThatOutlastsThePatience() throws IOException, InterruptedException {
+    void norOfAPipeThatPausesBeforeItsChecksum() throws IOException, InterruptedException {
         byte[] bytes = Files.readAllBytes(damagedGzip());
         CompletableFuture<Boolean> sent =
                 new CompletableFuture<Boolean>().completeOnTimeout(false, 30, TimeUnit.SECONDS);
         stream.beforeSend = () -> sent.complete(true);
-        checksumPatience = Duration.ZERO;
+        overdue = new LiveGzip.Overdue(Duration.ofMillis(500), () -> sent.complete(false));
         InputStream before = System.in;
         System.setIn(PipeTest.pausingAt(bytes.length - 8, bytes, sent));
         try {
@@ -861,7 +858,7 @@ class LoadTest {
 
     private void assertNothingIsSavedFrom(Source source) throws IOException, InterruptedException {
         stream.advanceClock(START * 1000);
-        try (Inputs inputs = new Inputs(checksumPatience);
+        try (Inputs inputs = new Inputs(directory, overdue);
                 Load load = Load.direct(stream, new Report(SCHEMA, List.of("a"), null))) {
             Text text = new Text(TextReader.Format.CSV, () -> inputs.openAgain(source), 0, OPTIONS, source.live());
             TextSeries series = new TextSeries(SCHEMA, List.of(text), OptionalLong::empty);

@@ -16,13 +16,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -30,10 +30,14 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
 
 class PipeTest {
+    static final LiveGzip.Overdue NEVER = new LiveGzip.Overdue(Duration.ofDays(1), () -> {});
+
+    @TempDir
+    Path directory;
+
     private final List<List<String>> chunks = new ArrayList<>();
     private final CompletableFuture<Boolean> sent = new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES);
     private int unreported;
@@ -64,26 +68,46 @@ class PipeTest {
         assertThat(unreported).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void aGzippedPipeThatGoesOnIsNotHeldForItsChecksum(int patienceMs) throws Exception {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        int pause;
-        try (OutputStream out = new GZIPOutputStream(bytes, true)) {
-            out.write("ts,id,load\n1,a,1\n".getBytes(UTF_8));
-            out.flush();
-            pause = bytes.size();
-            out.write("2,b,2\n".getBytes(UTF_8));
-        }
-        read(Format.CSV, pausingAt(pause, bytes.toByteArray(), sent), Duration.ofMillis(patienceMs));
+    @Test
+    void aGzippedPipeThatGoesOnSendsEachMemberOnceItIsChecked() throws Exception {
+        String first = "ts,id,load\n1,a,1\n";
+        read(Format.CSV, pausingAt(members(first).length, members(first, "", "2,b", ",2\n"), sent), NEVER);
         assertThat(chunks).containsExactly(List.of("2:a"), List.of("3:b"));
     }
 
     @Test
-    void aMembersLastRowDoesNotWaitForTheNextMember() throws Exception {
-        String first = "ts,id,load\n1,a,1\n";
-        read(Format.CSV, pausingAt(members(first).length, members(first, "", "2,b", ",2\n"), sent), Duration.ZERO);
-        assertThat(chunks).containsExactly(List.of("2:a"), List.of("3:b"));
+    void aMemberThatDoesNotEndIsOverdueAndSendsNothing() throws Exception {
+        byte[] bytes = members("ts,id,load\n1,a,1\n", "2,b,2\n");
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        LiveGzip.Overdue stop = new LiveGzip.Overdue(Duration.ofMillis(200), () -> {
+            throw new IOException("overdue");
+        });
+        assertThatIOException()
+                .isThrownBy(() -> read(Format.CSV, pausingAt(bytes.length - 1, bytes, end), stop))
+                .withMessage("standard input: overdue");
+        end.complete(null);
+        assertThat(chunks).containsExactly(List.of("2:a"));
+    }
+
+    @Test
+    void aHeaderThatWaitsForItsFirstRowIsNotOverdue() throws Exception {
+        CompletableFuture<Boolean> row = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS);
+        List<Boolean> rowHadCome = new ArrayList<>();
+        read(
+                Format.CSV,
+                pausingAt(10, members("ts,id,load\n1,a,1\n"), row),
+                new LiveGzip.Overdue(Duration.ZERO, () -> rowHadCome.add(row.isDone())));
+        assertThat(rowHadCome).doesNotContain(false);
+        assertThat(chunks).containsExactly(List.of("2:a"));
+    }
+
+    @Test
+    void membersThatOutgrowMemoryLoseNoByteAndLeaveNoFile() throws IOException {
+        String[] texts = IntStream.of((1 << 20) - 1, 1 << 20, (1 << 20) + 1, 3 << 20)
+                .mapToObj(bytes -> ("" + bytes).repeat(bytes).substring(0, bytes))
+                .toArray(String[]::new);
+        assertThat(textOf(members(texts)).equals(String.join("", texts))).isTrue();
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
@@ -102,13 +126,13 @@ class PipeTest {
         }
     }
 
-    private static String textOf(byte[] bytes) throws IOException {
-        try (InputStream text = new Pipe(new ByteArrayInputStream(bytes), () -> {}).text()) {
+    private String textOf(byte[] bytes) throws IOException {
+        try (InputStream text = LiveGzip.textOf(new ByteArrayInputStream(bytes), directory, NEVER)) {
             return new String(text.readAllBytes(), UTF_8);
         }
     }
 
-    private static byte[] members(String... texts) throws IOException {
+    static byte[] members(String... texts) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         for (String text : texts) {
             try (OutputStream out = new GZIPOutputStream(bytes)) {
@@ -116,17 +140,6 @@ class PipeTest {
             }
         }
         return bytes.toByteArray();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 200_000, 1_000_000})
-    void readingAheadChangesNoByte(int mostBytes) throws IOException {
-        byte[] bytes = new byte[500_000];
-        new Random(1).nextBytes(bytes);
-        for (Duration patience : List.of(Duration.ZERO, Duration.ofMinutes(1))) {
-            assertThat(new ReadAhead(new ByteArrayInputStream(bytes), patience, mostBytes).readAllBytes())
-                    .isEqualTo(bytes);
-        }
     }
 
     static InputStream pausingAt(int index, byte[] bytes, CompletableFuture<?> until) {
@@ -147,10 +160,11 @@ class PipeTest {
                 new SequenceInputStream(Collections.enumeration(Stream.of(pieces)
                         .map(piece -> new ByteArrayInputStream(piece.getBytes(UTF_8)))
                         .toList())),
-                Duration.ZERO);
+                NEVER);
     }
 
-    private void read(Format format, InputStream pipe, Duration patience) throws IOException, InterruptedException {
+    private void read(Format format, InputStream pipe, LiveGzip.Overdue overdue)
+            throws IOException, InterruptedException {
         InputStream before = System.in;
         System.setIn(pipe);
         Text text = new Text(format, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
@@ -174,7 +188,7 @@ class PipeTest {
             @Override
             public void close() {}
         };
-        try (Inputs inputs = new Inputs(patience)) {
+        try (Inputs inputs = new Inputs(directory, overdue)) {
             inputs.read(
                     0,
                     new Source("-"),

@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -78,6 +79,13 @@ class RefusedFileTest {
     }
 
     @Test
+    void aRowWhoseTimeMayBeInAnotherFieldIsNotStampedWhenItIsLoadedAgain() throws IOException {
+        assertThat(load(load("home,feeder,fuse,updated\n1,a,2,1799971200000\n")))
+                .contains("1799971200000");
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
     void correctingTheRefusedRowsOfARandomFileGivesWhatACleanOneDoes() throws IOException {
         Random random = new Random(1);
         for (int round = 0; round < 200; round++) {
@@ -110,9 +118,10 @@ class RefusedFileTest {
     private String load(Format format, byte[] bytes) throws IOException {
         Text text = new Text(format, () -> new ByteArrayInputStream(bytes), 0, LoadTest.OPTIONS, false);
         TextSeries series = new TextSeries(HOMES, List.of(text), OptionalLong::empty);
-        series.stampWith(() -> 7);
+        series.takeUndated();
         Chunk chunk = series.open(0, text.content().open()).read(1000);
         ReadingBatch rows = chunk.readings();
+        Arrays.setAll(rows.longs(0), row -> rows.longs(0)[row] == Chunk.UNDATED ? 7 : rows.longs(0)[row]);
         IntStream.range(0, rows.size()).forEach(row -> saved.add(shown(rows, row)));
         StringWriter refused = new StringWriter();
         try (Report report = new Report(HOMES, List.of("a"), refused)) {
