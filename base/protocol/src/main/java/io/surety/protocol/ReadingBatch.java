@@ -27,6 +27,9 @@ public final class ReadingBatch {
 
     private static final int FORMAT_VERSION = 1;
 
+    /** Of a table's batch in which some row has a rank. The ranks follow the columns. */
+    private static final int RANKED_VERSION = 2;
+
     /** The digest of a null number. Unlike 0, it is not a likely value. */
     private static final long NULL_DIGEST = 0x9E3779B97F4A7C15L;
 
@@ -42,6 +45,9 @@ public final class ReadingBatch {
 
     /** Of a table's rows, a bit for each number that is null. A null text is empty. */
     private long[] nulls = {};
+
+    /** Empty until a row is given one. */
+    private @Nullable Rank[] ranks = {};
 
     private int capacity;
     private int size;
@@ -174,6 +180,9 @@ public final class ReadingBatch {
         for (int column = 0; column < isText.length; column++) {
             copyCell(added, column, from, row);
         }
+        if (from.hasRanks()) {
+            setRank(added, from.rankOf(row));
+        }
     }
 
     public void addRows(ReadingBatch from) {
@@ -188,6 +197,9 @@ public final class ReadingBatch {
         }
         if (schema.ofTable()) {
             System.arraycopy(from.nulls, 0, nulls, size, from.size);
+        }
+        for (int row = 0; from.hasRanks() && row < from.size; row++) {
+            setRank(size + row, from.rankOf(row));
         }
         size += from.size;
     }
@@ -205,6 +217,9 @@ public final class ReadingBatch {
         }
         if (schema.ofTable()) {
             gather(from.nulls, rows, first, count, nulls, size);
+        }
+        for (int index = 0; from.hasRanks() && index < count; index++) {
+            setRank(size + index, from.rankOf(rows[first + index]));
         }
         size += count;
     }
@@ -278,6 +293,61 @@ public final class ReadingBatch {
         return schema.ofTable();
     }
 
+    /** False is sure: no row has a rank. */
+    public boolean hasRanks() {
+        return ranks.length > 0;
+    }
+
+    public @Nullable Rank rankOf(int row) {
+        return hasRanks() ? ranks[row] : null;
+    }
+
+    public boolean isVoid(int row) {
+        return rankOf(row) instanceof Rank rank && rank.isVoid();
+    }
+
+    /** Only a table's rows have ranks. Copies of the row keep it. */
+    public void setRank(int row, @Nullable Rank rank) {
+        if (rank != null && !hasRanks()) {
+            if (!schema.ofTable()) {
+                throw new IllegalArgumentException("only a table's rows have ranks");
+            }
+            ranks = new Rank[capacity];
+        }
+        if (hasRanks()) {
+            ranks[row] = rank;
+        }
+    }
+
+    /** A copy of the rows that are not void, without their ranks. */
+    public ReadingBatch inEffect() {
+        ReadingBatch rows =
+                select(IntStream.range(0, size).filter(row -> !isVoid(row)).toArray());
+        rows.ranks = new Rank[0];
+        return rows;
+    }
+
+    private boolean anyRanked() {
+        return hasRanks() && Arrays.stream(ranks, 0, size).anyMatch(Objects::nonNull);
+    }
+
+    /** Writes nothing if no row has one. */
+    public void writeRanks(ByteWriter out) {
+        if (anyRanked()) {
+            Rank.writeAll(out, ranks, size);
+        }
+    }
+
+    /** Replaces a table's ranks by what {@link #writeRanks} wrote last of all. */
+    public void readRanks(ByteReader in) {
+        if (schema.ofTable()) {
+            ranks = new Rank[in.remaining() > 0 ? capacity : 0];
+            if (hasRanks()) {
+                Rank.readAll(in, ranks, size);
+            }
+        }
+    }
+
     private void markNull(int row, int column, long lowestBit) {
         nulls[row] = (nulls[row] & ~(1L << column)) | ((lowestBit & 1) << column);
     }
@@ -290,11 +360,21 @@ public final class ReadingBatch {
         int before = size;
         size = Objects.checkIndex(rows, capacity + 1);
         fillWithNulls(Math.min(before, size), size);
+        dropRanksThrough(before);
     }
 
     /** Drops the rows from {@code size} on. */
     public void truncate(int size) {
-        this.size = Objects.checkIndex(size, this.size + 1);
+        int before = this.size;
+        this.size = Objects.checkIndex(size, before + 1);
+        dropRanksThrough(before);
+    }
+
+    /** So that no row that is added finds a rank in its place. */
+    private void dropRanksThrough(int oldSize) {
+        if (hasRanks() && size < oldSize) {
+            Arrays.fill(ranks, size, oldSize, null);
+        }
     }
 
     /**
@@ -392,10 +472,13 @@ public final class ReadingBatch {
             throw new IllegalStateException("a batch holds at most " + MAX_ROWS + " readings, not " + size);
         }
         ByteWriter out = new ByteWriter(64 + size * 5);
-        out.putByte(FORMAT_VERSION).putVarint(size).putVarint(isText.length);
+        out.putByte(anyRanked() ? RANKED_VERSION : FORMAT_VERSION)
+                .putVarint(size)
+                .putVarint(isText.length);
         for (int column = 0; column < isText.length; column++) {
             writeColumn(out, column);
         }
+        writeRanks(out);
         return out.toBytes();
     }
 
@@ -480,6 +563,11 @@ public final class ReadingBatch {
             readColumn(in, column);
         }
         columnStarts[isText.length] = in.skip(0);
+        if (encoded[0] == RANKED_VERSION && (!schema.ofTable() || in.remaining() == 0)) {
+            throw new MalformedBytesException("only a table's batch with ranks has format version " + RANKED_VERSION);
+        } else if (encoded[0] == RANKED_VERSION || in.remaining() == 0) {
+            readRanks(in);
+        }
         if (in.remaining() > 0) {
             throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
         }
@@ -503,8 +591,9 @@ public final class ReadingBatch {
 
     private static int readRowCount(ByteReader in) {
         int version = in.getByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedBytesException("its format version is " + version + ", not " + FORMAT_VERSION);
+        if (version != FORMAT_VERSION && version != RANKED_VERSION) {
+            throw new MalformedBytesException(
+                    "its format version is " + version + ", not " + FORMAT_VERSION + " or " + RANKED_VERSION);
         }
         return in.getCount(MAX_ROWS);
     }
@@ -525,6 +614,7 @@ public final class ReadingBatch {
             }
         }
         nulls = schema.ofTable() ? Arrays.copyOf(nulls, newCapacity) : nulls;
+        ranks = hasRanks() ? Arrays.copyOf(ranks, newCapacity) : ranks;
         capacity = newCapacity;
     }
 

@@ -12,7 +12,10 @@ import java.util.function.Function;
 /** The parts that this module's binary formats share. */
 public final class Formats {
     /** Of entries and snapshots. */
-    public static final int VERSION = 7;
+    public static final int VERSION = 8;
+
+    /** The first in which a table's rows have ranks. */
+    public static final int RANKS = 8;
 
     /** The first that remembers when keys came on. */
     public static final int TURNOVER = 7;

@@ -2,6 +2,7 @@ package io.surety.protocol.wire;
 
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
@@ -46,8 +47,10 @@ public record Frame(long requestId, Message message) {
     /** How many of a stream's readings surely fit in one frame. */
     public static int maxRows(StreamSchema schema) {
         int worstRowBytes = schema.columns().stream()
-                .mapToInt(column -> column.type().equals(ColumnType.VARCHAR) ? ReadingBatch.MAX_TEXT_BYTES + 8 : 8)
-                .sum();
+                        .mapToInt(column ->
+                                column.type().equals(ColumnType.VARCHAR) ? ReadingBatch.MAX_TEXT_BYTES + 8 : 8)
+                        .sum()
+                + (schema.ofTable() ? Rank.MOST_BYTES : 0);
         return Math.clamp(MAX_BYTES / 2 / worstRowBytes, 1, ReadingBatch.MAX_ROWS);
     }
 

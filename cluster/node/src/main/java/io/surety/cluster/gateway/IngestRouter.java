@@ -101,9 +101,12 @@ final class IngestRouter {
                 .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
     }
 
-    /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
+    /** A partition hands back any row that is not its own, so this only saves work, but for {@link ParentsTombstones}. */
     private static boolean ownsAllOpenSlides(StreamEntry stream, PartitionEntry partition, long clockMs) {
-        return partition.current() && partition.after() <= stream.schema().closedThrough(clockMs);
+        long closed = stream.schema().ofTable()
+                ? ParentsTombstones.surelyDueThrough(stream, clockMs)
+                : stream.schema().closedThrough(clockMs);
+        return partition.current() && partition.after() <= closed;
     }
 
     /** Its clock is {@link ClusterClock#UNKNOWN}, which is before any other, if the node did not know it. */
@@ -241,6 +244,19 @@ final class IngestRouter {
 
         CompletableFuture<Receipt> shareOut(ReadingBatch batch, Stamp stamp) {
             StreamEntry latest = find(control.state(), stream.id());
+            List<CompletableFuture<Receipt>> shown =
+                    ParentsTombstones.of(latest, batch, stamp.sent().clockMs()).stream()
+                            .map(part -> send(
+                                    latest.partition(part.partition()).orElseThrow(),
+                                    part.readings().encode(),
+                                    stamp))
+                            .toList();
+            return shown.isEmpty()
+                    ? shareOut(latest, batch, stamp)
+                    : Async.then(loop, Async.all(loop, shown), _ -> shareOut(latest, batch, stamp));
+        }
+
+        private CompletableFuture<Receipt> shareOut(StreamEntry latest, ReadingBatch batch, Stamp stamp) {
             List<ReadingBatch.Part> parts = split(latest, batch);
             List<CompletableFuture<Receipt>> answers = parts.stream()
                     .map(part -> send(

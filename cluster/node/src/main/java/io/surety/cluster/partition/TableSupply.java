@@ -146,7 +146,8 @@ final class TableSupply implements PulledInlet.Supply {
                 return Async.unavailable("this page of " + name + " is no longer wanted");
             }
             extract.batches()
-                    .forEach(batch -> pages.add(withoutUnreadTexts(ReadingBatch.decode(table.schema(), batch))));
+                    .forEach(batch -> pages.add(withoutUnreadTexts(
+                            ReadingBatch.decode(table.schema(), batch).inEffect())));
             boolean whole = extract.through() > after;
             if (!start.grant().hold(heapBytes() + (whole ? Parcel.COPIES * pages.bytes : PAGE_BYTES))) {
                 unfinished.remove(part);

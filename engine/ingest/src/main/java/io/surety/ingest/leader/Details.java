@@ -16,6 +16,9 @@ import java.util.Objects;
 
 /** The words of a partition's refusals. Each is true of every row of its run, since runs get split among requests. */
 final class Details {
+    static final String OUTRANKED =
+            "a record with a higher offset has already deleted or replaced this key, at no later time";
+
     private static final long DAY_MS = 86_400_000;
     private static final List<String> UNITS = List.of("ns", "us", "ms", "s");
 

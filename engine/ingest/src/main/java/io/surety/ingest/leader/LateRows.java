@@ -171,6 +171,10 @@ final class LateRows {
         if (ids[row] == HashKeyTable.ABSENT) {
             return machine.spec().keys().contains(readings.hashOf(row)) ? Verdict.LATE : Verdict.INVALID;
         }
+        Verdict byRank = earlier == null ? null : machine.verdictByRank(readings, row);
+        if (byRank != null) {
+            return byRank == Verdict.SAVED ? Verdict.LATE : byRank;
+        }
         return earlier == null ? Verdict.LATE : earlier;
     }
 }

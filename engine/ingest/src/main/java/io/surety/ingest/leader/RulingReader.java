@@ -74,6 +74,7 @@ final class RulingReader {
         switch (ruling.findings().get(first)) {
             case DUPLICATE -> give(first, end, Verdict.DUPLICATE, "");
             case CONFLICT -> give(first, end, Verdict.CONFLICT, details.conflict);
+            case OUTRANKED -> give(first, end, Verdict.CONFLICT, Details.OUTRANKED);
             case FUTURE -> {
                 future = future != null ? future : details.future(ruling.clockMs());
                 give(first, end, Verdict.FUTURE, future.of(timesMs[first]));

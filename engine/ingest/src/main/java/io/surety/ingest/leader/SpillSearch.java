@@ -74,6 +74,9 @@ final class SpillSearch {
     }
 
     private int suspectId(ReadingBatch batch, int row, long slide) {
+        if (machine.verdictByRank(batch, row) != null) {
+            return HashKeyTable.ABSENT;
+        }
         HashKeyTable keys = machine.store().keys();
         int id = keys.find(batch, row);
         return id != HashKeyTable.ABSENT && machine.spills().mayHold(slide, id, 0) ? id : HashKeyTable.ABSENT;

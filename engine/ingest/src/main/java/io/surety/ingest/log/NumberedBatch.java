@@ -18,7 +18,7 @@ import java.util.BitSet;
  * <p>An id passes to another key only when the floor reaches its newest reading. So the leader numbers only keys with a
  * reading past some slide, and the ids hold wherever the floor has not passed that slide.
  *
- * <pre>batch = that slide, rows, strangers, their row numbers, each id's step from the last, columns</pre>
+ * <pre>batch = that slide, rows, strangers, their row numbers, each id's step from the last, columns, any ranks</pre>
  *
  * Key columns have the strangers alone. One object serves batch after batch.
  */
@@ -62,6 +62,7 @@ public final class NumberedBatch {
                 sent.copyColumn(out, column);
             }
         }
+        batch.writeRanks(out);
         return out.toBytes();
     }
 
@@ -92,6 +93,7 @@ public final class NumberedBatch {
         for (int column = 0; column < isKey.length; column++) {
             (isKey[column] ? strangers : readings).readColumn(in, column);
         }
+        readings.readRanks(in);
         for (int stranger = 0; stranger < strangers.size(); stranger++) {
             int row = (int) strangerRows[stranger];
             ids[row] = HashKeyTable.ABSENT;

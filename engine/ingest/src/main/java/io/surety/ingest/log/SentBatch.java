@@ -4,6 +4,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.stream.IntStream;
 
 /** A client's batch at the leader, both decoded and as it was sent. One object serves batch after batch. */
 public final class SentBatch {
@@ -20,6 +21,9 @@ public final class SentBatch {
     public SentBatch load(byte[] sent) {
         bytes = sent;
         readings.load(sent, columnStarts);
+        if (readings.hasRanks() && IntStream.range(0, readings.size()).anyMatch(readings::isVoid)) {
+            throw new MalformedBytesException("a rank is marked as void, which only the table decides");
+        }
         return this;
     }
 

@@ -41,7 +41,7 @@ record Imports(
         // One that does not fit changes nothing. Its source keeps the rows, and the leader offers them again.
         if (own && next && store.hasIdsFor(extract.batches())) {
             if (table != null) {
-                table.takeIn(extract, store);
+                table.takeIn(extract, store, tenure.after());
             } else {
                 for (byte[] batch : extract.batches()) {
                     ReadingBatch readings = ReadingBatch.decode(store.schema(), batch);

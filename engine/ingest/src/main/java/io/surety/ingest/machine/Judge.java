@@ -104,6 +104,9 @@ final class Judge {
     private boolean dated;
     private long searchedSpills;
 
+    /** A table's, if the batch's rows must be shown to it. They then all have their keys. */
+    private @Nullable TopicOrder topics;
+
     /** It serves the rows before {@link #stepEnd}, from the first that needs it. */
     private @Nullable PackedSearch packedSearch;
 
@@ -162,7 +165,8 @@ final class Judge {
         this.clockMs = clockMs;
 
         boolean allValid = checks.allValid(numbered);
-        if (!allValid) {
+        topics = table != null && table.topics().concerns(batch) ? table.topics() : null;
+        if (!allValid || topics != null) {
             numbered.fillKeys(keys);
         }
         long refusedAtMs = Math.min(clockMs, command.stamp().arrivedByMs());
@@ -197,7 +201,7 @@ final class Judge {
                 if (finding != null) {
                     rows.add(row);
                     findings.add(finding);
-                } else if (allValid && (!findsAll || keys.reuses() == reuses)) {
+                } else if (allValid && !batch.hasRanks() && (!findsAll || keys.reuses() == reuses)) {
                     row = saveFollowing(row, from + count);
                 }
             }
@@ -208,11 +212,20 @@ final class Judge {
         savedInEntry += batch.size() - unsaved.length;
         if (table != null) {
             int[] saved = IntStream.range(0, batch.size())
-                    .filter(row -> Arrays.binarySearch(unsaved, row) < 0)
+                    .filter(row -> isToBeKept(table, row, unsaved, findings))
                     .toArray();
             table.add(numbered.select(saved, keys), store.floor());
         }
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastOpenSlide());
+    }
+
+    /** A duplicate of a load's row is kept under its own rank, since that row may be void. */
+    private boolean isToBeKept(TableHistory history, int row, int[] unsaved, List<Finding> findings) {
+        int index = Arrays.binarySearch(unsaved, row);
+        return index < 0
+                || (findings.get(index) == Finding.DUPLICATE
+                        && history.loads().mayRepeatVoid(batch, row)
+                        && occupancy.hasRoom());
     }
 
     private long lastOpenSlide() {
@@ -266,7 +279,7 @@ final class Judge {
             return Finding.CLOSED;
         }
         if (!tenure.owns(slide)) {
-            return Finding.ELSEWHERE;
+            return handBack(row, slide);
         }
         if (isEarly(timeMs, slide)) {
             return judgeEarlyRow(keys, row, knownId, slide);
@@ -279,6 +292,9 @@ final class Judge {
         }
         if (cursor.tooLate != null) {
             return cursor.tooLate;
+        }
+        if (topics != null && topics.isOutranked(batch, row)) {
+            return Finding.OUTRANKED;
         }
         if (cursor.closedEarly != null
                 && !cursor.closedEarly.admits(
@@ -350,7 +366,25 @@ final class Judge {
         readings.add(id, batch, row);
         occupancy.weighGrowth(readings, listedBefore, bytesBefore);
         cursor.room--;
+        if (topics != null) {
+            topics.add(batch, row, tenure.after());
+        }
         return null;
+    }
+
+    /** A tombstone past the fence may stand between two changes that are not. */
+    private Finding handBack(int row, long slide) {
+        boolean matters = slide > tenure.through() && store.closedThrough() < tenure.through();
+        if (matters && table != null && topics != null && topics.lacksTombstone(batch, row)) {
+            if (!occupancy.hasRoom()) {
+                if (!table.takesExtraDeletion()) {
+                    return Finding.NO_ROOM;
+                }
+                table.noteExtraDeletion(slide);
+            }
+            topics.noteTombstone(batch, row);
+        }
+        return Finding.ELSEWHERE;
     }
 
     private boolean isEarly(long timeMs, long slide) {
@@ -388,7 +422,11 @@ final class Judge {
                 || keys.isAfterNewest(id, timeOf(row), batch.sequenceOf(row))) {
             return null;
         }
-        Verdict saved = readings.compareLoose(id, batch, row);
+        Verdict saved = topics == null ? null : topics.verdictOn(batch, row, store.closedThrough() < tenure.after());
+        if (saved == Verdict.SAVED) {
+            return null;
+        }
+        saved = saved != null ? saved : readings.compareLoose(id, batch, row);
         if (saved == null && readings.hasPacked(id)) {
             saved = packedSearchFrom(keys, row).compare(readings, id, batch, row);
         }

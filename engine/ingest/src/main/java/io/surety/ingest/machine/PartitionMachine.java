@@ -14,6 +14,8 @@ import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.log.SentBatch;
 import io.surety.protocol.Column;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
@@ -76,6 +78,11 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     /** Null unless it is a table's. */
     public @Nullable TableHistory table() {
         return state.table;
+    }
+
+    /** See {@link TopicOrder#verdictOn}. */
+    public @Nullable Verdict verdictByRank(ReadingBatch rows, int row) {
+        return state.table == null ? null : state.table.topics().verdictOn(rows, row, false);
     }
 
     /** What the next extract of a split's child must skip. */

@@ -116,7 +116,7 @@ final class PartitionState {
         }
         early.restore(in, version >= Formats.EARLY_CLOSES);
         if (table != null) {
-            table.restore(in);
+            table.restore(in, version);
         }
         judge.followColumns();
         agreement.restore(in, version);

@@ -9,6 +9,8 @@ public sealed interface Ruling {
     enum Finding {
         DUPLICATE,
         CONFLICT,
+        /** A later record of its topic would make it void at once. */
+        OUTRANKED,
         /** Its slide has closed; the block tells whether it is a duplicate, a conflict or late. */
         CLOSED,
         /** Its slide takes no more readings, and only waits for earlier ones to close. */

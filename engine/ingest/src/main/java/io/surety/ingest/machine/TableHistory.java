@@ -2,6 +2,7 @@ package io.surety.ingest.machine;
 
 import io.surety.ingest.Extract;
 import io.surety.ingest.Formats;
+import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * Blocks cannot serve for this: they hold only digests of the values, and go when the floor passes them.
  *
  * <p>Rows are held as encoded batches, in buckets by the hash of their whole key, so that no step handles all of a large table.
+ * Void rows stay until they are merged: {@link TopicOrder} and {@link LoadOrder} say which they are.
  */
 public final class TableHistory {
     static final int BUCKETS = 256;
@@ -43,6 +45,8 @@ public final class TableHistory {
     private record Page(int bucket, byte[] rows) {}
 
     private final StreamSchema schema;
+    private final TopicOrder topics;
+    private final LoadOrder loads = new LoadOrder();
     private final TreeMap<Long, List<Page>> changes = new TreeMap<>();
 
     /** By bucket: the rows that were last merged, and then the pages that the floor has passed since. */
@@ -59,6 +63,7 @@ public final class TableHistory {
 
     TableHistory(StreamSchema schema) {
         this.schema = schema;
+        topics = new TopicOrder(schema);
         IntStream.range(0, BUCKETS).forEach(_ -> base.add(new ArrayList<>()));
     }
 
@@ -74,7 +79,15 @@ public final class TableHistory {
 
     /** The same at every replica. */
     long heapBytes() {
-        return heapBytes;
+        return heapBytes + topics.heapBytes() + loads.heapBytes();
+    }
+
+    TopicOrder topics() {
+        return topics;
+    }
+
+    LoadOrder loads() {
+        return loads;
     }
 
     /** At a split's child, how many buckets of its next slide it has. */
@@ -83,13 +96,17 @@ public final class TableHistory {
     }
 
     /** Takes the next extract of a parent, whose first also brings the base. */
-    void takeIn(Extract extract, BlockStore blocks) {
+    void takeIn(Extract extract, BlockStore blocks, long parentsFence) {
         for (byte[] encoded : extract.batches()) {
             ReadingBatch rows = ReadingBatch.decode(schema, encoded);
             add(rows, extract.after());
-            blocks.addAll(rows.select(IntStream.range(0, rows.size())
+            ReadingBatch pastBase = rows.select(IntStream.range(0, rows.size())
                     .filter(row -> slideOf(rows, row) > extract.after())
-                    .toArray()));
+                    .toArray());
+            blocks.addAll(pastBase);
+            for (int row = 0; topics.concerns(pastBase) && row < pastBase.size(); row++) {
+                topics.add(pastBase, row, parentsFence);
+            }
         }
         importedBuckets = TableExtracts.bucketsGiven(schema, extract);
     }
@@ -98,6 +115,7 @@ public final class TableHistory {
     void add(ReadingBatch rows, long oldestSlide) {
         Map<Long, Map<Integer, IntArrayList>> places = new TreeMap<>();
         for (int row = 0; row < rows.size(); row++) {
+            loads.add(rows, row);
             places.computeIfAbsent(Math.max(oldestSlide, slideOf(rows, row)), _ -> new TreeMap<>())
                     .computeIfAbsent(bucketOf(rows, row), _ -> new IntArrayList())
                     .add(row);
@@ -122,15 +140,19 @@ public final class TableHistory {
     /** Moves the rows up to the floor into the base, and drops the replaced ones of one bucket. */
     void follow(long floor, boolean shortOfRoom) {
         while (!changes.isEmpty() && changes.firstKey() <= floor) {
-            changes.pollFirstEntry().getValue().forEach(page -> addToBase(page, shortOfRoom));
+            boolean anyVoid = topics.hasVoidIn(changes.firstKey());
+            changes.pollFirstEntry().getValue().forEach(page -> addToBase(anyVoid ? marked(page) : page, shortOfRoom));
         }
+        topics.forgetThrough(floor);
+        loads.forgetThrough(floor);
         while (!extraDeletions.isEmpty() && extraDeletions.firstKey() <= floor) {
             allExtraDeletions -= extraDeletions.pollFirstEntry().getValue();
         }
         int bucket = toMerge.nextSetBit(0);
         if (bucket >= 0) {
             List<byte[]> pages = base.get(bucket);
-            List<byte[]> merged = newestOf(decode(pages.stream())).encodeInParts();
+            List<byte[]> merged =
+                    newestOf(decode(pages.stream()), loads.firstBeganMs()).encodeInParts();
             heapBytes += bytesOf(merged) - bytesOf(pages);
             base.set(bucket, new ArrayList<>(merged));
             toMerge.clear(bucket);
@@ -144,28 +166,33 @@ public final class TableHistory {
 
     /**
      * The buckets that have rows in a slide past the floor, each with those rows in the order of time and sequence.
+     * Once the slide has closed, the void ones among them are marked, and no others ever will be.
      *
      * @param whole whether they follow its part of the table as it was before that slide
      */
     public NavigableMap<Integer, Supplier<List<ReadingBatch>>> rowsIn(long slide, boolean whole) {
         Map<Integer, List<byte[]>> within = byBucket(changes.subMap(slide, true, slide, true));
-        Map<Integer, List<byte[]>> before = whole ? byBucket(changes.headMap(slide)) : Map.of();
+        boolean needsOlder = whole || loads.hasRowsIn(slide);
+        Map<Integer, List<byte[]>> before = needsOlder ? byBucket(changes.headMap(slide)) : Map.of();
         NavigableMap<Integer, Supplier<List<ReadingBatch>>> rows = new TreeMap<>();
         for (int bucket : whole ? IntStream.range(0, BUCKETS).boxed().toList() : within.keySet()) {
-            List<byte[]> older = whole
+            List<byte[]> older = needsOlder
                     ? Stream.concat(base.get(bucket).stream(), before.getOrDefault(bucket, List.of()).stream())
                             .toList()
                     : List.of();
             List<byte[]> own = within.getOrDefault(bucket, List.of());
             if (!older.isEmpty() || !own.isEmpty()) {
-                rows.put(
-                        bucket,
-                        () -> List.of(
-                                newestOf(decode(older.stream())),
-                                decode(own.stream()).inTimeOrder()));
+                rows.put(bucket, () -> rowsOf(older, own, whole));
             }
         }
         return rows;
+    }
+
+    private List<ReadingBatch> rowsOf(List<byte[]> older, List<byte[]> own, boolean whole) {
+        ReadingBatch before = topics.markVoid(decode(older.stream())).inTimeOrder();
+        ReadingBatch within = topics.markVoid(decode(own.stream())).inTimeOrder();
+        LoadOrder.markVoid(List.of(before, within));
+        return whole ? List.of(newestOf(before, Long.MAX_VALUE), within) : List.of(within);
     }
 
     void write(ByteWriter out) {
@@ -176,9 +203,11 @@ public final class TableHistory {
                 out.putSigned(slide), pages, page -> out.putVarint(page.bucket).putBytes(page.rows)));
         out.putVarint(extraDeletions.size());
         extraDeletions.forEach((slide, count) -> out.putSigned(slide).putVarint(count));
+        topics.write(out);
+        loads.write(out);
     }
 
-    void restore(ByteReader in) {
+    void restore(ByteReader in, int version) {
         importedBuckets = in.getCount(BUCKETS);
         toMerge.clear();
         toMerge.or(BitSet.valueOf(in.getBytes()));
@@ -195,6 +224,19 @@ public final class TableHistory {
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             noteExtraDeletions(in.getSigned(), in.getCount(Integer.MAX_VALUE));
         }
+        topics.clear();
+        loads.clear();
+        if (version >= Formats.RANKS) {
+            topics.restore(in);
+            loads.restore(in);
+        }
+    }
+
+    /** With its void rows marked, before {@link TopicOrder} forgets them. */
+    private Page marked(Page page) {
+        byte[] rows = topics.markVoid(ReadingBatch.decode(schema, page.rows)).encode();
+        heapBytes += rows.length - page.rows.length;
+        return new Page(page.bucket, rows);
     }
 
     private void file(long slide, Page page) {
@@ -229,16 +271,23 @@ public final class TableHistory {
         return all;
     }
 
-    /** Each key's newest row, unless that deletes it. */
-    private static ReadingBatch newestOf(ReadingBatch unordered) {
+    /** Each key's newest row that is not void, unless that deletes it by a time. Only loads' rows keep their ranks. */
+    private ReadingBatch newestOf(ReadingBatch unordered, long deletedByMs) {
         ReadingBatch rows = unordered.inTimeOrder();
+        LoadOrder.markVoid(List.of(rows));
         Map<List<Object>, Integer> newest = LinkedHashMap.newLinkedHashMap(rows.size());
         for (int row = 0; row < rows.size(); row++) {
-            newest.put(rows.keyOf(row), row);
+            if (!rows.isVoid(row)) {
+                newest.put(rows.keyOf(row), row);
+            }
+            if (rows.rankOf(row) instanceof Rank rank && rank.ofTopic()) {
+                rows.setRank(row, null);
+            }
         }
+        long[] timesMs = rows.longs(schema.timeColumn());
         return rows.select(newest.values().stream()
                 .mapToInt(Integer::intValue)
-                .filter(row -> !rows.deletesKey(row))
+                .filter(row -> !rows.deletesKey(row) || timesMs[row] > deletedByMs)
                 .toArray());
     }
 
