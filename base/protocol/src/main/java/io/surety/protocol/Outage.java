@@ -9,7 +9,7 @@ import java.util.Objects;
  * @param below a second is held if it has under this share of what the fleet owes it
  * @param latenessMs how long after its end a held second closes at the latest
  */
-public record Outage(double below, long latenessMs, Keys keys) {
+public record Outage(double below, long latenessMs, Keys keys, Senders senders) {
     public static final Duration LONGEST = Duration.ofDays(1);
 
     /** The values of the first key column for which a held second stays open. */
@@ -22,9 +22,24 @@ public record Outage(double below, long latenessMs, Keys keys) {
         SILENT
     }
 
-    /** Earlier releases stored no keys. */
+    /** Whose readings a second may be short of. */
+    public enum Senders {
+        ANY,
+        /**
+         * Only those of enrolled senders, while there are any, so that nothing is guessed. It is not the default, since the backlog
+         * of any other sender is then refused. Choose it if all senders declare their progress. See journal/declared-progress.md.
+         */
+        DECLARED
+    }
+
+    /** Earlier releases stored no keys, and no senders. */
     public Outage {
         keys = Objects.requireNonNullElse(keys, Keys.ALL);
+        senders = Objects.requireNonNullElse(senders, Senders.ANY);
+    }
+
+    public Outage(double below, long latenessMs, Keys keys) {
+        this(below, latenessMs, keys, Senders.ANY);
     }
 
     public Outage(double below, long latenessMs) {

@@ -60,6 +60,7 @@ public record ClusterStatus(
      * @param now in epoch seconds; null until a manual clock starts
      * @param held null if no second is, or while the controller does not answer
      * @param refused null while the controller does not answer
+     * @param senders those that declare their progress; null while the controller does not answer
      * @param inDoubt whether it is a table that may have lost changes, and has not been confirmed since
      */
     public record StreamStatus(
@@ -68,6 +69,7 @@ public record ClusterStatus(
             @Nullable BigDecimal now,
             @Nullable Refused refused,
             @Nullable Held held,
+            @Nullable List<SenderStatus> senders,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean inDoubt,
             List<PartitionStatus> partitions,
             List<RangeStatus> valueRanges) {}
@@ -86,6 +88,15 @@ public record ClusterStatus(
             String cause,
             long silent,
             String keyColumn) {}
+
+    /**
+     * A sender that declares its progress.
+     *
+     * @param through all its readings before this epoch second have verdicts
+     * @param silentSeconds counted only while the cluster has served
+     * @param dropped whether its silence has ended its enrolment. It is listed while seconds are held for it.
+     */
+    public record SenderStatus(String id, long through, long silentSeconds, boolean dropped) {}
 
     /** What all nodes have refused since a stream was created, by reason: single readings, and whole requests. */
     public record Refused(SortedMap<String, Long> readings, SortedMap<String, Long> requests) {}

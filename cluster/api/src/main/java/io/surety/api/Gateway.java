@@ -133,6 +133,15 @@ public interface Gateway {
     /** Notes that so many new connections began with an old slide. Under {@code outage} it waits for the rest of a crowd. */
     CompletableFuture<Void> devicesCameBack(long streamId, long slide, int devices);
 
+    /**
+     * Enrols a sender, and notes that all its readings before an epoch second have verdicts. Under {@code outage}, later slides
+     * stay open for it. Completes with the most that it is known to have declared.
+     */
+    CompletableFuture<Long> declareProgress(String stream, String sender, long through);
+
+    /** Ends a sender's enrolment, if it has one, and with that every wait for it. */
+    CompletableFuture<Void> dismissSender(String stream, String sender);
+
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 
     /** The budget to which requests and replies are charged. */

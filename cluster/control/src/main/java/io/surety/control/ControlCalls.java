@@ -66,6 +66,7 @@ public final class ControlCalls {
             List<ClusterStatus.TaskStatus> tasks,
             SortedMap<Long, ClusterStatus.Refused> refused,
             SortedMap<String, ClusterStatus.Held> held,
+            SortedMap<Long, List<ClusterStatus.SenderStatus>> senders,
             List<String> missingReplicas,
             int canLose,
             List<RangeLoad> rangeLoads,

@@ -16,6 +16,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -43,8 +45,11 @@ public final class HeldSlides {
     public record Notice(
             long streamId, int partition, @Nullable Hold hold) {}
 
-    /** @param since the first slide of the hold, which may have let some go by now */
-    private record Heard(Hold hold, long since, long atMs, boolean ended) {}
+    /**
+     * @param since the first slide of the hold, which may have let some go by now
+     * @param sender the last that it has waited for
+     */
+    private record Heard(Hold hold, long since, @Nullable String sender, long atMs, boolean ended) {}
 
     private final Clock clock;
     private final Supplier<ClusterMap> currentMap;
@@ -60,10 +65,16 @@ public final class HeldSlides {
         SortedMap<Integer, Heard> heard = byStream.computeIfAbsent(notice.streamId, _ -> new TreeMap<>());
         if (notice.hold != null) {
             Heard last = heard.get(notice.partition);
-            long since = last != null && isWithin(NOTICE_LASTS_MS, last) ? last.since : Long.MAX_VALUE;
-            heard.put(notice.partition, new Heard(notice.hold, Math.min(since, notice.hold.first()), nowMs, false));
+            long since = notice.hold.first();
+            String sender = notice.hold.sender();
+            if (last != null && isWithin(NOTICE_LASTS_MS, last)) {
+                since = Math.min(since, last.since);
+                sender = sender == null ? last.sender : sender;
+            }
+            heard.put(notice.partition, new Heard(notice.hold, since, sender, nowMs, false));
         } else {
-            heard.computeIfPresent(notice.partition, (_, last) -> new Heard(last.hold, last.since, nowMs, true));
+            heard.computeIfPresent(
+                    notice.partition, (_, last) -> new Heard(last.hold, last.since, last.sender, nowMs, true));
         }
     }
 
@@ -93,6 +104,15 @@ public final class HeldSlides {
                 .mapToLong(Heard::since)
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** A sender that those holds have waited for. */
+    public Optional<String> senderAwaitedLately(long streamId) {
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream()
+                .sorted(Comparator.comparingLong(Heard::since))
+                .map(Heard::sender)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     /** Whether a hold is reason enough for a task to be late, given how far its results are decided. */
@@ -149,7 +169,14 @@ public final class HeldSlides {
     private static String cause(int partition, Hold hold) {
         return "partition " + partition + " has " + hold.readings() + " readings for the second that ended at "
                 + Instant.ofEpochSecond(hold.first()) + ", where " + hold.usual() + " are usual; it waits for "
-                + (hold.owing() > 0 ? "the keys that owe it (" + hold.owing() + ")" : "the rest of its backlog");
+                + awaited(hold);
+    }
+
+    private static String awaited(Hold hold) {
+        if (hold.sender() != null) {
+            return "sender " + hold.sender();
+        }
+        return hold.owing() > 0 ? "the keys that owe it (" + hold.owing() + ")" : "the rest of its backlog";
     }
 
     /** A derived stream waits for the holds of every stream that it is made from. */

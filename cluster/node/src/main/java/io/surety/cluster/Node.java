@@ -209,6 +209,16 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
+        return serve(requests -> requests.declareProgress(stream, sender, through));
+    }
+
+    @Override
+    public CompletableFuture<Void> dismissSender(String stream, String sender) {
+        return done(serve(requests -> requests.dismissSender(stream, sender)));
+    }
+
+    @Override
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         return serve(requests -> requests.senderTurnedAway(stream));
     }

@@ -1,5 +1,7 @@
 package io.surety.ingest;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The slides that a partition keeps open for their backlog.
  *
@@ -7,5 +9,14 @@ package io.surety.ingest;
  * @param owing how many keys it waits for. With none, it waits for readings of no keys in particular.
  * @param silent how many values of the first key column it waits for
  * @param untilMs when the first closes whatever it has
+ * @param sender one that has declared no progress past the first, if there is any
  */
-public record Hold(long first, long last, long readings, long usual, long owing, long silent, long untilMs) {}
+public record Hold(
+        long first,
+        long last,
+        long readings,
+        long usual,
+        long owing,
+        long silent,
+        long untilMs,
+        @Nullable String sender) {}

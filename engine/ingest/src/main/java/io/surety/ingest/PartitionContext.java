@@ -30,6 +30,19 @@ public interface PartitionContext {
         return false;
     }
 
+    /** Under {@code outage} a slide stays open while an enrolled sender is behind it. */
+    default SenderProgress senders() {
+        return SenderProgress.NONE;
+    }
+
+    /** Called often by the leader, to keep {@link #senders} up to date. The task runs when that may have changed. */
+    default void followSenders(Runnable onChange) {}
+
+    /** Whether a sender has said, or been seen, to have readings of a slide that are yet to come. */
+    default boolean mayHaveMore(long slide) {
+        return isHeldUp(slide) || senders().behind(slide) != null;
+    }
+
     /** Called when a batch is pushed back because the partition's heap is full. */
     default void refusedForRoom() {}
 

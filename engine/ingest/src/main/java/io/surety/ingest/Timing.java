@@ -30,6 +30,7 @@ public record Timing(
         return outage != null && outage.keys() == Outage.Keys.SILENT;
     }
 
+    /** Leaves out {@code outage.senders}, which only a leader needs, and takes from its context. */
     public void write(ByteWriter out) {
         out.putVarint(latenessMs)
                 .putVarint(aheadMs)

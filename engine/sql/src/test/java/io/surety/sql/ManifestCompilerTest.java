@@ -108,6 +108,7 @@ class ManifestCompilerTest {
             below: 0.95        | below: 95           | outage.below: must be a number from 0 to 1
             below: 0.95        | below: 0            | outage.below: must be more than 0
             below: 0.95        | under: 0.95         | outage.under: unknown field
+            below: 0.95        | senders: all        | outage.senders: must be
             lateness: 15m      | lateness: 5s        | outage.lateness: must be longer than the stream's lateness of 5s
             lateness: 15m      | lateness: 2d        | outage.lateness: must be from 0s to 1d
             DECIMAL(9,3)       | DECIMAL(19,3)       | columns.load: DECIMAL(p,s) needs

@@ -268,6 +268,16 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
+        return note("declare " + stream + " " + sender + " " + through).thenApply(_ -> through);
+    }
+
+    @Override
+    public CompletableFuture<Void> dismissSender(String stream, String sender) {
+        return note("dismiss " + stream + " " + sender);
+    }
+
+    @Override
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         awaitedStreams.add(stream);
         return completedFuture(null);

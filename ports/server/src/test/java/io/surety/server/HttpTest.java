@@ -211,6 +211,18 @@ class HttpTest {
     }
 
     @Test
+    void aSenderDeclaresItsProgressAndLeaves() throws IOException {
+        String path = " /v1/streams/readings/senders/sink%2Fa+b";
+        assertThat(call("PUT" + path, "{\"through\": 17.9}"))
+                .contains(" 200 ", "{\"sender\":\"sink/a+b\",\"through\":17}");
+        for (String bad : List.of("", "{}", "{\"through\": \"17\"}", "{\"through\": 1800000000000}")) {
+            assertThat(call("PUT" + path, bad)).contains(" 400 ", "through");
+        }
+        assertThat(call("DELETE" + path, "")).contains(" 200 ");
+        assertThat(gateway.calls).containsExactly("declare readings sink/a+b 17", "dismiss readings sink/a+b");
+    }
+
+    @Test
     void aRowThatIsSentBackIsSavedByItsSendersNextTry() throws IOException {
         gateway.onceFuture.add(List.of(1000L, 1L));
         assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV)).contains(" 503 ", "retry-after: 1");

@@ -169,7 +169,8 @@ public final class CatalogEdits {
                             wanted.partitions() > 0
                                     ? Placer.spread(draft, Part.Kind.PARTITION, wanted.partitions())
                                     : Placer.placePartitions(draft)),
-                    List.of());
+                    List.of(),
+                    Roster.EMPTY);
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
         } else if (stream.definition().equals(wanted)) {
             return unchanged(draft.map(), wanted);

@@ -33,7 +33,8 @@ public record StreamEntry(
         List<Terms> rateLimits,
         List<Long> adoptedFrom,
         List<PartitionEntry> partitions,
-        List<CountsEntry> counts) {
+        List<CountsEntry> counts,
+        Roster roster) {
     /**
      * How a stream's clock started.
      *
@@ -49,6 +50,7 @@ public record StreamEntry(
     /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. Its timing had never changed. */
     public StreamEntry {
         adoptedFrom = Objects.requireNonNullElse(adoptedFrom, List.of());
+        roster = Objects.requireNonNullElse(roster, Roster.EMPTY);
         Timing only = Timing.of(definition.schema(), null);
         rateLimits = rateLimits.stream()
                 .map(terms ->
@@ -138,7 +140,7 @@ public record StreamEntry(
                 0,
                 new Terms(first.fromSlide(), first.readingsPerSlide(), first.timing(), false, forgotten() + replaced));
         List<Long> slides = List.copyOf(adoptedFrom.subList(replaced, adoptedFrom.size()));
-        return new StreamEntry(id, definition, start, kept, slides, partitions, counts);
+        return new StreamEntry(id, definition, start, kept, slides, partitions, counts, roster);
     }
 
     private int forgotten() {
@@ -308,7 +310,7 @@ public record StreamEntry(
     }
 
     public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {
-        return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
+        return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts, roster);
     }
 
     /** This derived stream, about to start, with the lateness that each slide has in its clock's stream. */
@@ -321,7 +323,14 @@ public record StreamEntry(
                 })
                 .toList();
         return new StreamEntry(
-                id, definition.following(clock.definition), start, followed, clock.adoptedFrom, partitions, counts);
+                id,
+                definition.following(clock.definition),
+                start,
+                followed,
+                clock.adoptedFrom,
+                partitions,
+                counts,
+                roster);
     }
 
     /** The last slide before its newest adopted change, or Long.MIN_VALUE. */
@@ -336,7 +345,7 @@ public record StreamEntry(
             long after = slides.isEmpty() ? inUse : Math.max(inUse, slides.getLast());
             slides.add(Math.max(rateLimits.get(slides.size() + 1).fromSlide(), after + 1));
         }
-        return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts);
+        return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts, roster);
     }
 
     /** A slide that has ended by now and comes before the change's first is the backfill's. */
@@ -346,10 +355,14 @@ public record StreamEntry(
     }
 
     public StreamEntry withStart(Start newStart) {
-        return new StreamEntry(id, definition, newStart, rateLimits, adoptedFrom, partitions, counts);
+        return new StreamEntry(id, definition, newStart, rateLimits, adoptedFrom, partitions, counts, roster);
     }
 
     public StreamEntry withLayout(List<PartitionEntry> newPartitions, List<CountsEntry> newCounts) {
-        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, newPartitions, newCounts);
+        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, newPartitions, newCounts, roster);
+    }
+
+    public StreamEntry withRoster(Roster newRoster) {
+        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, partitions, counts, newRoster);
     }
 }

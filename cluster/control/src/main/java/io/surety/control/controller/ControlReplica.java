@@ -7,6 +7,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.ControlMachine;
 import io.surety.control.ControlSnapshot;
 import io.surety.control.HeldSlides;
+import io.surety.control.SenderCalls;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CarriedMap;
 import io.surety.control.catalog.CleanStart;
@@ -258,6 +259,9 @@ public final class ControlReplica {
             held.hear(notice);
             return CompletableFuture.completedFuture(true);
         });
+        office.serve(SenderCalls.DECLARE, call -> controller().senders().declare(call));
+        office.serve(SenderCalls.DISMISS, call -> controller().senders().dismiss(call));
+        office.serve(SenderCalls.WATCH, call -> controller().senders().watch(call));
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(
                 ControlCalls.REPORT,

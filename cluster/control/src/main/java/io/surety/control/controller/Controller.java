@@ -70,6 +70,7 @@ public final class Controller {
     private final Doorkeeper doorkeeper = new Doorkeeper(this::runsWithout, admissions::whereNow);
     private final SharedCommits joins;
     private final SharedCommits barriers;
+    private final SenderDesk senders;
     private @Nullable Survey survey;
     private long surveys;
     private long marksVersion;
@@ -91,6 +92,7 @@ public final class Controller {
         this.deletions = new Deletions(links, replica, recorder, this::takeSurvey);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
+        this.senders = new SenderDesk(links, replica, barriers);
         this.splitter = new Splitter(links, loop);
         this.lostSlides = new LostSlides(links, loop);
     }
@@ -106,6 +108,7 @@ public final class Controller {
         steer();
         roots.stateChanged();
         adoptions.stateChanged();
+        senders.stateChanged();
     }
 
     public void stop() {
@@ -113,6 +116,7 @@ public final class Controller {
         roots.stop();
         edits.stop();
         adoptions.stop();
+        senders.stop();
         recorder.stop();
     }
 
@@ -123,6 +127,10 @@ public final class Controller {
 
     public Deletions deletions() {
         return deletions;
+    }
+
+    SenderDesk senders() {
+        return senders;
     }
 
     /** Commits a change, and completes with its version. */
@@ -257,6 +265,7 @@ public final class Controller {
                 recorder.withTotals(roots.status().stream().map(waits::explain).toList()),
                 recorder.refused(),
                 replica.held().status(replica.state().map()),
+                senders.status(),
                 missingReplicas(),
                 survey == null ? 0 : survey.canLose(replica.state().map(), links.peers()::reachable),
                 roots.rangeLoads(),

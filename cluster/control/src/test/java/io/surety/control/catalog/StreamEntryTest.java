@@ -37,7 +37,8 @@ class StreamEntryTest {
                 List.of(new Terms(Long.MIN_VALUE, 5)),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                Roster.EMPTY);
         StreamEntry forgetful = whole;
         for (long now = 200; now < 3_000; now += 10) {
             Timing timing = new Timing(1_000L * random.nextInt(60), 2_000, 5_000, null);

@@ -59,6 +59,7 @@ public final class ClientRequests {
     private final WaitingSenders waiting;
     private final PartitionSync partitions;
     private final Announcer announcer;
+    private final SenderRequests senders;
 
     public ClientRequests(NodeServices services) {
         this.links = services.links();
@@ -67,6 +68,7 @@ public final class ClientRequests {
         this.partitions = new PartitionSync(links);
         partitions.serve(control);
         this.announcer = new Announcer(links, control);
+        this.senders = new SenderRequests(loop, control, announcer);
         this.subscriptions = new Subscriptions(services);
         this.router = new IngestRouter(links, control);
         this.waiting = new WaitingSenders(links, control);
@@ -216,6 +218,19 @@ public final class ClientRequests {
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         control.map().stream(stream).ifPresent(waiting::noteUnread);
         return CompletableFuture.completedFuture(null);
+    }
+
+    public CompletableFuture<Long> declareProgress(String name, String sender, long through) {
+        checkClockTime("through", through, 1000);
+        return Async.then(loop, findStream(name), stream -> senders.declare(stream, sender, through));
+    }
+
+    public CompletableFuture<ControlState> dismissSender(String name, String sender) {
+        return Async.then(
+                loop,
+                control.refresh(),
+                state -> senders.dismiss(
+                        state.map().stream(name).orElseThrow(() -> notFound("stream " + name)), sender));
     }
 
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {

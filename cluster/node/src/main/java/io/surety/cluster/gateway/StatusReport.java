@@ -119,6 +119,9 @@ public final class StatusReport {
                                                     .orElse(null),
                                             report.map(answered ->
                                                             answered.held().get(stream.name()))
+                                                    .orElse(null),
+                                            report.map(answered ->
+                                                            answered.senders().getOrDefault(stream.id(), List.of()))
                                                     .orElse(null)))
                                     .toList(),
                             TaskInputs.under(
@@ -192,7 +195,8 @@ public final class StatusReport {
             StreamEntry stream,
             List<ControlCalls.RangeLoad> loads,
             ClusterStatus.@Nullable Refused refused,
-            ClusterStatus.@Nullable Held held) {
+            ClusterStatus.@Nullable Held held,
+            @Nullable List<ClusterStatus.SenderStatus> senders) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
@@ -230,6 +234,7 @@ public final class StatusReport {
                 clockMs == ClusterClock.UNKNOWN ? null : Seconds.of(clockMs),
                 refused,
                 held,
+                senders,
                 state.map().backups().doubts(stream),
                 partitions,
                 ranges);

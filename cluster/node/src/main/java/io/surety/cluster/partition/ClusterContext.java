@@ -15,6 +15,7 @@ import io.surety.dataflow.load.BatchQueue;
 import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
+import io.surety.ingest.SenderProgress;
 import io.surety.ingest.Terms;
 import io.surety.ingest.hold.RollCall;
 import io.surety.mesh.Async;
@@ -44,6 +45,7 @@ final class ClusterContext implements PartitionContext {
     private final int number;
     private final BatchQueue batches;
     private final AwaitedSlides awaited;
+    private final SenderWatch senders;
     private final LongSupplier closedThrough;
     private final LongSupplier finalThrough;
     private final Map<Long, Long> closedBeforeJoin;
@@ -69,6 +71,7 @@ final class ClusterContext implements PartitionContext {
             StreamEntry stream,
             int number,
             BatchQueue batches,
+            SenderWatch senders,
             LongSupplier closedThrough,
             LongSupplier finalThrough,
             Map<Long, Long> closedBeforeJoin) {
@@ -77,6 +80,7 @@ final class ClusterContext implements PartitionContext {
         this.finalThrough = finalThrough;
         this.batches = batches;
         this.awaited = new AwaitedSlides(links.platform().clock());
+        this.senders = senders;
         this.heap = heap;
         this.waitingForHeap = waitingForHeap;
         this.number = number;
@@ -148,6 +152,16 @@ final class ClusterContext implements PartitionContext {
             awaited.noteUnread(slide);
         }
         return awaited.contains(slide);
+    }
+
+    @Override
+    public SenderProgress senders() {
+        return senders.progress();
+    }
+
+    @Override
+    public void followSenders(Runnable onChange) {
+        senders.follow(onChange);
     }
 
     @Override

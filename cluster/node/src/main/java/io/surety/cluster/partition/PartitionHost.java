@@ -88,6 +88,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                 stream,
                 index,
                 batches,
+                new SenderWatch(loop, services.control(), stream.id()),
                 this::writtenThrough,
                 this::finalThrough,
                 services.control().joining().closedBefore());

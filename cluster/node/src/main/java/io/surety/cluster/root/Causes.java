@@ -136,10 +136,14 @@ final class Causes {
                                 .findFirst()
                                 .orElse(stream)
                                 .name();
+        String awaited = control.held()
+                .senderAwaitedLately(stream.id())
+                .map(sender -> "sender " + sender)
+                .orElse("their backlog");
         return absence == null
-                ? "outage: seconds of stream " + name + " were short of readings, and were held for their backlog"
+                ? "outage: seconds of stream " + name + " were short of readings, and were held for " + awaited
                 : "outage: the cluster was interrupted (" + absence + "), so seconds of stream " + name
-                        + " were held for their backlog";
+                        + " were held for " + awaited;
     }
 
     /** The last slide that may share a cause with this one. */

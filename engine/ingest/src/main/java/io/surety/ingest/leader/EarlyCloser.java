@@ -55,7 +55,7 @@ final class EarlyCloser {
      */
     void closeNext(List<Roll> foundShort, Runnable onCommit) {
         long slide = machine.early().through() + 1;
-        if (busy || !machine.mayCloseEarly(slide) || context.isHeldUp(slide)) {
+        if (busy || !machine.mayCloseEarly(slide) || context.mayHaveMore(slide)) {
             return;
         }
         SilentHold hold = machine.early().present();
@@ -92,7 +92,7 @@ final class EarlyCloser {
         }
         nextToCheck = Math.max(nextToCheck, store.closedThrough() + 1);
         for (long work = 0;
-                !drained.isEmpty() && work < MOST_WORK_A_REVIEW && !context.isHeldUp(nextToCheck);
+                !drained.isEmpty() && work < MOST_WORK_A_REVIEW && !context.mayHaveMore(nextToCheck);
                 nextToCheck++) {
             if (nextToCheck > hold.through()) {
                 proposer.hurry(

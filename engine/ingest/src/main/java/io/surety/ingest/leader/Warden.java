@@ -91,6 +91,7 @@ final class Warden {
             }
         }
         if (outage != null) {
+            context.followSenders(onCommit);
             inquiry.askAhead(nowMs);
         }
         if (outage == null || due < next) {
@@ -98,6 +99,8 @@ final class Warden {
         } else if (!busy && next > machine.lateThrough()) {
             if (next <= context.givenUpThrough()) {
                 commit(new Command.Close(Math.min(due, context.givenUpThrough())));
+            } else if (context.senders().decides()) {
+                closeAsDeclared(next, due, outage, nowMs);
             } else {
                 examine(next, outage, nowMs);
             }
@@ -105,10 +108,28 @@ final class Warden {
         context.holds(hold);
     }
 
+    private void closeAsDeclared(long slide, long due, Outage outage, long nowMs) {
+        long last = slide - 1;
+        while (last < due && (machine.allowances().isRefusing(last + 1) || !context.mayHaveMore(last + 1))) {
+            last++;
+        }
+        wakeAtMs = Long.MAX_VALUE;
+        if (last >= slide) {
+            commit(new Command.Close(last));
+        } else {
+            Debts debts = debtsOfOldest(slide, nowMs);
+            announceHold(debts, rolls.of(debts), 0, outage, nowMs);
+        }
+    }
+
+    private Debts debtsOfOldest(long slide, long nowMs) {
+        return rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs);
+    }
+
     private void examine(long slide, Outage outage, long nowMs) {
         busy = true;
         long appliedMs = machine.clockMs();
-        Debts debts = rolls.debts(slide, slide, machine.holds().habits().rhythms(), nowMs);
+        Debts debts = debtsOfOldest(slide, nowMs);
         inquiry.judge(debts, outage.below(), outcome -> {
             busy = false;
             if (!stopped && slide > Math.max(store.closedThrough(), machine.lateThrough())) {
@@ -138,28 +159,46 @@ final class Warden {
         } else if (wakeAtMs <= nowMs) {
             commit(new Command.Sync());
         } else {
-            SilentHold silent = machine.early().present();
-            if (silent == null && outcome.isShort()) {
+            if (machine.early().present() == null && outcome.isShort()) {
                 earlyCloser.closeNext(List.of(outcome.own(), outcome.all()), onCommit);
             }
+            if (context.senders().isSurelyBehind(slide)) {
+                awaitBacklog(nowMs);
+            }
             Roll own = outcome.own();
-            hold = new Hold(
-                    slide,
-                    machine.closableThrough(nowMs),
-                    own.readings(),
-                    Math.round(own.before().mean()),
+            announceHold(
+                    debts,
+                    own,
                     outcome.isShort() ? own.keys().owing() + own.keys().loss().keys() : 0,
-                    silent == null
-                            ? debts.owingHomes()
-                            : silent.awaitedPast(slide - 1).size(),
-                    slide * 1000 + outage.latenessMs());
-            context.holds(hold);
+                    outage,
+                    nowMs);
         }
+    }
+
+    private void announceHold(Debts debts, Roll own, long owing, Outage outage, long nowMs) {
+        long slide = debts.second().slide();
+        SilentHold silent = machine.early().present();
+        hold = new Hold(
+                slide,
+                machine.closableThrough(nowMs),
+                own.readings(),
+                Math.round(own.before().mean()),
+                owing,
+                silent == null
+                        ? debts.owingHomes()
+                        : silent.awaitedPast(slide - 1).size(),
+                slide * 1000 + outage.latenessMs(),
+                context.senders().behind(slide));
+        context.holds(hold);
     }
 
     private void noteShort(long slide, long nowMs) {
         shortSlide = slide;
         shortUntilMs = Long.MAX_VALUE;
+        awaitBacklog(nowMs);
+    }
+
+    private void awaitBacklog(long nowMs) {
         if (StreamSchema.slideOf(nowMs) > backlog().heldThrough()) {
             proposer.hurry(new Command.Await(StreamSchema.slideOf(nowMs)), _ -> {}, _ -> {});
         }
@@ -188,7 +227,7 @@ final class Warden {
     }
 
     private boolean isOnItsWay(long slide, Roll own) {
-        return context.isHeldUp(slide)
+        return context.mayHaveMore(slide)
                 || (context.expectsLatecomers(slide) && HoldRule.mayLackLatecomers(own, usuallyOwing));
     }
 

@@ -31,6 +31,8 @@ public final class StreamFields {
     private static final Pattern DECIMAL = Pattern.compile("DECIMAL *\\( *(\\d{1,4}) *(?:, *(\\d{1,4}) *)?\\)");
     private static final List<String> CLOCKS = List.of("wall", "manual");
     private static final List<String> OUTAGE_KEYS = List.of("all", "silent");
+    private static final List<String> OUTAGE_SENDERS = List.of("any", "declared");
+    private static final double USUAL_BELOW = 0.95;
     private static final List<String> VALUE_RANGES = List.of("moving", "fixed");
     private static final List<String> TIME_UNITS = List.of("s", "ms", "us", "ns");
     private static final List<Long> TIME_UNIT_NANOS = List.of(1_000_000_000L, 1_000_000L, 1000L, 1L);
@@ -98,6 +100,10 @@ public final class StreamFields {
                     .put("lateness", Durations.format(stream.outage().latenessMs()));
             if (stream.outage().keys() != Outage.Keys.ALL) {
                 outage.put("keys", OUTAGE_KEYS.get(stream.outage().keys().ordinal()));
+            }
+            if (stream.outage().senders() != Outage.Senders.ANY) {
+                outage.put(
+                        "senders", OUTAGE_SENDERS.get(stream.outage().senders().ordinal()));
             }
         }
         out.put("ahead", Durations.format(schema.aheadMs()));
@@ -177,8 +183,12 @@ public final class StreamFields {
         if (!outage.isPresent()) {
             return null;
         }
+        Entry whose = outage.withFields("below", "lateness", "keys", "senders").get("senders");
+        Outage.Senders senders = Outage.Senders.values()[whose.isPresent() ? whose.choice(OUTAGE_SENDERS) : 0];
         double below =
-                outage.withFields("below", "lateness", "keys").get("below").fraction();
+                senders == Outage.Senders.DECLARED && !outage.get("below").isPresent()
+                        ? USUAL_BELOW
+                        : outage.get("below").fraction();
         if (below == 0) {
             throw outage.get("below").error("must be more than 0, or no second would ever be held");
         }
@@ -188,7 +198,8 @@ public final class StreamFields {
                     .error("must be longer than the stream's lateness of " + Durations.format(schema.latenessMs()));
         }
         Entry keys = outage.get("keys");
-        return new Outage(below, latenessMs, Outage.Keys.values()[keys.isPresent() ? keys.choice(OUTAGE_KEYS) : 0]);
+        return new Outage(
+                below, latenessMs, Outage.Keys.values()[keys.isPresent() ? keys.choice(OUTAGE_KEYS) : 0], senders);
     }
 
     private void readColumns(Entry declared, StreamSchema.Kind kind) {

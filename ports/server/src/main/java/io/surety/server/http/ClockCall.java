@@ -9,8 +9,6 @@ import io.surety.protocol.StreamSchema;
 import io.surety.query.Json;
 import io.surety.query.manifest.FirstResults;
 import io.surety.query.manifest.Manifest;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +17,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Moves a manual clock, and answers with where it stands. */
 record ClockCall(Gateway gateway) {
-    private static final BigDecimal MAX_SECONDS = new BigDecimal("253402300800");
-    private static final int MAX_DECIMALS = 100;
     private static final String SHAPE =
             "the body must be {\"now\": EPOCH_SECONDS}, {\"seal\": EPOCH_SECONDS}, both, or {\"close\": EPOCH_SECONDS}";
 
@@ -97,17 +93,7 @@ record ClockCall(Gateway gateway) {
     }
 
     private static @Nullable Long timeMs(JsonNode body, String field) {
-        if (!body.has(field)) {
-            return null;
-        } else if (!body.path(field).isNumber()) {
-            throw Parameters.bad(SHAPE);
-        }
-        BigDecimal seconds = body.path(field).decimalValue();
-        // A manual clock cannot be put back, so milliseconds sent by mistake must not pass for seconds.
-        if (seconds.abs().compareTo(MAX_SECONDS) >= 0 || Math.abs(seconds.scale()) > MAX_DECIMALS) {
-            throw Parameters.bad(field + " must be in epoch seconds, before the year 10000, not " + seconds);
-        }
-        return seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
+        return ControlCalls.timeMs(body, field, SHAPE);
     }
 
     private static ClockMove.@Nullable Progress load(JsonNode body) {

@@ -8,6 +8,8 @@ import io.surety.api.Ticket;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.server.request.Failures;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The small calls that steer and inspect a cluster. */
 record ControlCalls(Gateway gateway) {
+    private static final BigDecimal MAX_SECONDS = new BigDecimal("253402300800");
+    private static final int MAX_DECIMALS = 100;
+
     CompletableFuture<Reply> status() {
         return gateway.status().thenApply(status -> {
             if (status.serving()) {
@@ -152,6 +157,21 @@ record ControlCalls(Gateway gateway) {
             throw Parameters.bad("the body is not valid JSON: "
                     + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
         }
+    }
+
+    /** A field in epoch seconds, or null if it is missing. {@code shape} is the error for anything but a number. */
+    static @Nullable Long timeMs(JsonNode body, String field, String shape) {
+        if (!body.has(field)) {
+            return null;
+        } else if (!body.path(field).isNumber()) {
+            throw Parameters.bad(shape);
+        }
+        BigDecimal seconds = body.path(field).decimalValue();
+        // A manual clock cannot be put back, so milliseconds sent by mistake must not pass for seconds.
+        if (seconds.abs().compareTo(MAX_SECONDS) >= 0 || Math.abs(seconds.scale()) > MAX_DECIMALS) {
+            throw Parameters.bad(field + " must be in epoch seconds, before the year 10000, not " + seconds);
+        }
+        return seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
     }
 
     private static ObjectNode withLosses(String done, String name, List<String> givesUp) {

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /**
  * One call of the HTTP interface. Its handler starts on an I/O thread, so it must hand any real work to another.
  *
- * @param path whose one group, if any, is the request's name
+ * @param path whose first group, if any, is the request's name
  * @param roles any of which may call it; empty if it needs no token
  */
 record Endpoint(

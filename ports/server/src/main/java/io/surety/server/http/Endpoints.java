@@ -3,6 +3,7 @@ package io.surety.server.http;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -41,6 +42,7 @@ public final class Endpoints {
 
     private static final Pattern TASK_ID = Pattern.compile("\\p{XDigit}{1,16}");
     private static final Pattern READINGS_PATH = path("/v1/streams/NAME/readings");
+    private static final Pattern SENDER_PATH = path("/v1/streams/NAME/senders/NAME");
 
     private final Gateway gateway;
     private final List<Endpoint> table;
@@ -67,6 +69,7 @@ public final class Endpoints {
         TopCall top = new TopCall(gateway, compiler);
         HealthCall health = new HealthCall(gateway);
         RefusedCalls refused = new RefusedCalls(gateway, compiler);
+        SenderCalls senders = new SenderCalls(gateway);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -91,6 +94,8 @@ public final class Endpoints {
                         "progress",
                         "task_id"),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
+                new Endpoint(PUT, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::put),
+                new Endpoint(DELETE, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::delete),
                 // Senders need it too, to find the binary port.
                 new Endpoint(
                         GET,

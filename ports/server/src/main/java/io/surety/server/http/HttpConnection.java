@@ -159,9 +159,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         Matcher path = endpoint.path().matcher(uri.rawPath());
-        String name = path.matches() && path.groupCount() > 0
-                ? Parameters.decode(path.group(1).replace("+", "%2B"))
-                : "";
+        String name = path.matches() && path.groupCount() > 0 ? Parameters.decodeSegment(path.group(1)) : "";
         Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
         arriving = new Arriving(
                 endpoint,

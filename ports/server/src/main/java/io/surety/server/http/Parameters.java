@@ -88,6 +88,11 @@ final class Parameters {
         return "".equals(text(name)) || choice(name, "false", "true").equals("true");
     }
 
+    /** In a path, a plus sign is itself. */
+    static String decodeSegment(String raw) {
+        return decode(raw.replace("+", "%2B"));
+    }
+
     static String decode(String text) {
         try {
             return QueryStringDecoder.decodeComponent(text);

@@ -238,6 +238,16 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Long> declareProgress(String stream, String sender, long through) {
+        return node.declareProgress(stream, sender, through);
+    }
+
+    @Override
+    public CompletableFuture<Void> dismissSender(String stream, String sender) {
+        return node.dismissSender(stream, sender);
+    }
+
+    @Override
     public CompletableFuture<Void> senderTurnedAway(String stream) {
         return node.senderTurnedAway(stream);
     }
