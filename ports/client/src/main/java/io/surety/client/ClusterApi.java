@@ -211,6 +211,21 @@ public final class ClusterApi {
                 });
     }
 
+    void put(String path, String json) throws InterruptedException {
+        call(path, putOf(json));
+    }
+
+    /** Asks one node, which any number names. */
+    void putOnce(int node, String path, String json, Duration timeout) throws InterruptedException {
+        accepted(send(nodes.get(Math.floorMod(node, nodes.size())), path, putOf(json), timeout));
+    }
+
+    private static HttpRequest.Builder putOf(String json) {
+        return HttpRequest.newBuilder()
+                .header("Content-Type", "application/json")
+                .PUT(HttpRequest.BodyPublishers.ofString(json));
+    }
+
     public void delete(String path) throws InterruptedException {
         change(path, HttpRequest.newBuilder().DELETE());
     }

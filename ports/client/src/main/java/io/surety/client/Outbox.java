@@ -255,12 +255,17 @@ final class Outbox {
     synchronized CompletableFuture<Void> sealAll() {
         unanswered.forEach(MergedBatch::seal);
         stirred.addAll(unsent.keySet());
-        CompletableFuture<?>[] answers = Stream.concat(
-                        Stream.ofNullable(unreported), unanswered.stream().map(batch -> batch.answered))
-                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Void> answers = answers();
         unreported = null;
         unawaited.clear();
-        return CompletableFuture.allOf(answers);
+        return answers;
+    }
+
+    /** The same future, with no hurry, and leaving a failure for the next flush. */
+    synchronized CompletableFuture<Void> answers() {
+        return CompletableFuture.allOf(
+                Stream.concat(Stream.ofNullable(unreported), unanswered.stream().map(batch -> batch.answered))
+                        .toArray(CompletableFuture<?>[]::new));
     }
 
     synchronized void close() {

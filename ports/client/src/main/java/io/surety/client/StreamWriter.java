@@ -67,6 +67,11 @@ public final class StreamWriter implements AutoCloseable {
         SuretyClient.await(answered);
     }
 
+    /** Completes as a flush would return. */
+    CompletableFuture<Void> answered() {
+        return outbox.answers();
+    }
+
     /** Refuses further sends, then flushes. */
     @Override
     public void close() {

@@ -25,6 +25,7 @@ final class Backlog {
     private final ArrayDeque<Delivery> unjudged = new ArrayDeque<>();
 
     private long bytes;
+    private long added;
     private boolean anyReadingJudged;
     private @Nullable RuntimeException failure;
 
@@ -37,6 +38,16 @@ final class Backlog {
     void add(Delivery delivery) {
         unjudged.add(delivery);
         bytes += delivery.bytes();
+        added++;
+    }
+
+    long added() {
+        return added;
+    }
+
+    /** How many of those, from the first on, have been seen to have their verdicts. */
+    long judged() {
+        return added - unjudged.size();
     }
 
     boolean isEmpty() {

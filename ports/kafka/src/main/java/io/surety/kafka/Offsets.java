@@ -199,7 +199,8 @@ final class Offsets {
         return noted.computeIfAbsent(partition, _ -> new TreeSet<>());
     }
 
-    private static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
+    /** Returns false if the call has to be tried again. */
+    static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
         try {
             call.run();
             return true;

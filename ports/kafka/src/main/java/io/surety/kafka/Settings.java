@@ -36,6 +36,7 @@ final class Settings {
     private static final String AUTHORITY_FILE = "surety.ca.file";
     private static final String TOKEN_FILE = "surety.token.file";
     private static final String STREAM = "surety.stream";
+    private static final String SENDER = "surety.sender";
     private static final String FORMAT = "surety.format";
     private static final String TASK = "surety.task";
     private static final String TOPIC = "topic";
@@ -59,6 +60,13 @@ final class Settings {
                         ConfigDef.ValidString.in("json", "csv"),
                         Importance.MEDIUM,
                         "The form of values that are bytes or strings.")
+                .define(
+                        SENDER,
+                        ConfigDef.Type.STRING,
+                        null,
+                        new ConfigDef.NonEmptyStringWithoutControlChars(),
+                        Importance.MEDIUM,
+                        "An id under which each Kafka partition declares its progress, so that an outage holds for it.")
                 .define(
                         WORKER_READS_COMMITTED,
                         ConfigDef.Type.BOOLEAN,
@@ -139,6 +147,11 @@ final class Settings {
 
     String stream() {
         return values.getString(STREAM);
+    }
+
+    @Nullable
+    String sender() {
+        return values.getString(SENDER);
     }
 
     RecordText.Form form() {

@@ -3,9 +3,11 @@ package io.surety.kafka;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.LeasedWriter;
+import io.surety.client.Progress;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -41,6 +43,7 @@ public final class SuretySinkTask extends SinkTask {
     private @Nullable Started started;
     private @Nullable SuretyClient client;
     private @Nullable LeasedWriter writer;
+    private @Nullable Declarations declarations;
 
     @Override
     public String version() {
@@ -57,7 +60,8 @@ public final class SuretySinkTask extends SinkTask {
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
         Settings settings = new Settings(Settings.ofSink(), Wrapping.install(given, context));
-        Offsets offsets = new Offsets(consumerOf(context));
+        Consumer<?, ?> consumer = consumerOf(context);
+        Offsets offsets = new Offsets(consumer);
         LetterDates.renewIn(reporter);
         started = new Started(
                 settings,
@@ -69,6 +73,7 @@ public final class SuretySinkTask extends SinkTask {
                         new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
                         offsets,
                         context::requestCommit));
+        declarations = declarationsOf(started, consumer);
         // So that the first put comes, and shows a wrong name or token, even if the topics are idle.
         context.timeout(REVISIT_MS);
     }
@@ -78,7 +83,7 @@ public final class SuretySinkTask extends SinkTask {
         Started task = Objects.requireNonNull(started);
         task.intake().add(records);
         // An idle topic would otherwise leave refusals and failures unseen until the next commit.
-        if (!task.intake().isEmpty() || !task.backlog().isEmpty()) {
+        if (!task.intake().isEmpty() || !task.backlog().isEmpty() || declarations != null) {
             context.timeout(REVISIT_MS);
         }
         try {
@@ -109,6 +114,9 @@ public final class SuretySinkTask extends SinkTask {
                     .add(new Delivery(
                             records, writer.writer().schema(), task.form(), task.offsets(), Sender.of(writer)));
         }
+        if (declarations != null) {
+            declarations.advance(task.backlog(), writer.writer().schema());
+        }
     }
 
     @Override
@@ -122,20 +130,48 @@ public final class SuretySinkTask extends SinkTask {
     @Override
     public void open(Collection<TopicPartition> partitions) {
         Objects.requireNonNull(started).intake().steer(partitions);
+        if (declarations != null) {
+            declarations.open(partitions);
+        }
     }
 
     @Override
     public void close(Collection<TopicPartition> partitions) {
         Started task = Objects.requireNonNull(started);
         task.intake().revoke(partitions);
+        if (declarations != null) {
+            declarations.revoke(partitions);
+        }
         task.backlog().revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
     }
 
     @Override
     public void stop() {
+        if (declarations != null) {
+            declarations.close();
+        }
+        disconnect();
+    }
+
+    private void disconnect() {
         if (client != null) {
             client.close();
         }
+    }
+
+    private static @Nullable Declarations declarationsOf(Started task, @Nullable Consumer<?, ?> consumer) {
+        String id = task.settings().sender();
+        if (id == null) {
+            return null;
+        } else if (consumer == null) {
+            throw new ConnectException(
+                    "on this version of Connect the sink cannot tell its progress: leave surety.sender out");
+        }
+        return new Declarations(consumer, InstantSource.system(), partition -> {
+            Progress progress =
+                    Progress.enrolInBackground(task.cluster(), task.settings().stream(), id + ":" + partition);
+            return new Declarations.Declarer(progress::judgedBefore, progress::close);
+        });
     }
 
     /** Connect's API neither gives back an offset's metadata nor says when a commit is done. */
@@ -153,7 +189,7 @@ public final class SuretySinkTask extends SinkTask {
                 .withMaxPendingBytes(Long.MAX_VALUE)
                 .withGiveUpAfter(Settings.NEVER);
         try {
-            stop();
+            disconnect();
             client = SuretyClient.connect(ingestAddresses(task.cluster()), options);
             return client.leasedWriter(task.settings().stream());
         } catch (SuretyException e) {
