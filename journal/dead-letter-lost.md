@@ -17,6 +17,6 @@ tries fails the task with the offset and the settings to raise. Checking the siz
 | Cut the record up | A dead letter is promised whole, and a struct has no place to cut. |
 
 **Cost.** A write that does finish before its call returns is made twice. Until the limit is raised, readings behind the record wait, and may turn late.
-A record that a converter cannot read never reaches the sink, and Connect does not wait for its letter. No plugin can mend that.
+A record that a converter cannot read never reaches the sink, and Connect does not wait for its letter. That seemed beyond a plugin, until the sink [stood between Connect and its reporters](connects-own-letters.md). Once it [wrapped its converters](sink-wraps-its-converters.md), more refusals went that way. So `ConnectsLetters` now keeps those letters' outcomes: no offset is committed until they are written, and one that fails stops the task. `SinkIT.noRecordIsPassedWhoseConverterRefusedItWithNoLetter` has it on a real worker.
 
 **Tests.** Two cases in `BacklogTest` failed before. On a real worker the offset now stays before the record.

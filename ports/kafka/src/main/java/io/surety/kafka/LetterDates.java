@@ -7,6 +7,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -22,27 +24,39 @@ final class LetterDates {
 
     private LetterDates() {}
 
-    /** Steps in where the task's letters meet those of Connect itself, whose records the task never sees. */
-    static void renewIn(ErrantRecordReporter ofTask) {
-        var _ = Internals.orWarn("dead letters keep their records' timestamps", () -> {
+    /**
+     * Steps in where the task's letters meet those of Connect itself, whose records the task never sees.
+     *
+     * @param ofConnect is given the outcome of each of the latter
+     */
+    static void renewIn(ErrantRecordReporter ofTask, Consumer<Future<?>> ofConnect) {
+        var _ = Internals.orWarn("dead letters keep their records' timestamps, and Connect's own can be lost", () -> {
             Object operator = Internals.fieldOf(ofTask, "retryWithToleranceOperator");
             Class<?> type = operator.getClass()
                     .getClassLoader()
                     .loadClass("org.apache.kafka.connect.runtime.errors.ErrorReporter");
             List<?> reporters = ((List<?>) Internals.fieldOf(operator, "reporters"))
-                    .stream().map(reporter -> undating(type, reporter)).toList();
+                    .stream()
+                            .map(reporter -> undating(type, reporter, ofConnect))
+                            .toList();
             operator.getClass().getMethod("reporters", List.class).invoke(operator, reporters);
             return reporters;
         });
     }
 
-    private static Object undating(Class<?> type, Object reporter) {
+    private static Object undating(Class<?> type, Object reporter, Consumer<Future<?>> ofConnect) {
         return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
             Object copy = method.getName().equals("report")
                     ? Internals.orWarn("a dead letter keeps its record's timestamp", () -> undatedCopy(arguments[0]))
                     : null;
             try {
-                return copy == null ? method.invoke(reporter, arguments) : method.invoke(reporter, copy);
+                Object result = copy == null ? method.invoke(reporter, arguments) : method.invoke(reporter, copy);
+                if (copy != null
+                        && result instanceof Future<?> letter
+                        && !(Internals.fieldOf(copy, "error") instanceof DeadLetters.Refused)) {
+                    ofConnect.accept(letter);
+                }
+                return result;
             } catch (InvocationTargetException e) {
                 throw e.getTargetException();
             }

@@ -39,6 +39,9 @@ final class Offsets {
     /** Whether the last commit failed, or had to leave out a deleted topic. */
     private boolean topicsInDoubt;
 
+    /** Nothing is committed while one of these may yet be lost. */
+    final ConnectsLetters connectsLetters = new ConnectsLetters();
+
     /** @param consumer the task's own; with none, nothing is noted */
     Offsets(@Nullable Consumer<?, ?> consumer) {
         if (consumer != null && !usesClassicProtocol(consumer)) {
@@ -127,7 +130,9 @@ final class Offsets {
      * all topics exist, the commit is made here.
      */
     Map<TopicPartition, OffsetAndMetadata> offer(Set<TopicPartition> partitions) {
-        if (consumer != null) {
+        if (!connectsLetters.await(PATIENCE)) {
+            return Map.of();
+        } else if (consumer != null) {
             Set<TopicPartition> live = new HashSet<>(partitions);
             if (!dropDeleted(consumer, live) || live.size() < partitions.size() || isRebalancing()) {
                 var _ = commit(consumer, live);
@@ -165,7 +170,8 @@ final class Offsets {
     }
 
     private boolean commit(Consumer<?, ?> member, Collection<TopicPartition> partitions) {
-        return attempt(member, () -> member.commitSync(committable(partitions), PATIENCE));
+        return connectsLetters.await(PATIENCE)
+                && attempt(member, () -> member.commitSync(committable(partitions), PATIENCE));
     }
 
     /** A partition is read from its committed offset, and {@link Intake} keeps no record from before it was assigned. */

@@ -62,7 +62,7 @@ public final class SuretySinkTask extends SinkTask {
         Settings settings = new Settings(Settings.ofSink(), Wrapping.install(given, context));
         Consumer<?, ?> consumer = consumerOf(context);
         Offsets offsets = new Offsets(consumer);
-        LetterDates.renewIn(reporter);
+        LetterDates.renewIn(reporter, offsets.connectsLetters::add);
         started = new Started(
                 settings,
                 settings.form(),
@@ -81,6 +81,7 @@ public final class SuretySinkTask extends SinkTask {
     @Override
     public void put(Collection<SinkRecord> records) {
         Started task = Objects.requireNonNull(started);
+        task.offsets().connectsLetters.throwAnyFailure();
         task.intake().add(records);
         // An idle topic would otherwise leave refusals and failures unseen until the next commit.
         if (!task.intake().isEmpty() || !task.backlog().isEmpty() || declarations != null) {

@@ -546,6 +546,24 @@ class BacklogTest {
     }
 
     @Test
+    void noOffsetPassesALetterOfConnectsOwnThatMayBeLost() {
+        CompletableFuture<Void> letter = new CompletableFuture<>();
+        offsets.connectsLetters.add(CompletableFuture.completedFuture(null));
+        offsets.connectsLetters.add(letter);
+        put(GOOD);
+        judgeLast(Verdict.SAVED);
+        backlog.shrinkTo(0, Duration.ZERO);
+        assertThat(offsets.offer(Set.of(PARTITION))).isEmpty();
+        offsets.connectsLetters.throwAnyFailure();
+
+        letter.completeExceptionally(new TimeoutException());
+        assertThat(offsets.offer(Set.of(PARTITION))).isEmpty();
+        assertThat(offsets.proveOwnership()).isFalse();
+        assertThat(inKafka).isEmpty();
+        assertThatThrownBy(offsets.connectsLetters::throwAnyFailure).hasMessageContaining("dead-letter topic");
+    }
+
+    @Test
     void lettersDoNotWaitForEarlierLetters() {
         for (int count = 0; count < 3; count++) {
             put(GOOD);

@@ -333,6 +333,31 @@ class SinkIT {
                 .isEqualTo("0");
     }
 
+    /** Connect itself would only log that the letter of the first record is too large. */
+    @Test
+    void noRecordIsPassedWhoseConverterRefusedItWithNoLetter() throws Exception {
+        declare("unlettered");
+        cluster.advanceClock("unlettered", SECOND * 1000);
+        send("unlettered", null, List.of("nonsense ".repeat(5000), readings(1).getFirst()));
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "value.converter", "org.apache.kafka.connect.json.JsonConverter",
+                "value.converter.schemas.enable", "false",
+                "producer.override.max.request.size", "40000"));
+        connect("unlettered", settings);
+        deployment.await(
+                "the task to fail",
+                () -> deployment
+                        .rest("GET", "/connectors/unlettered/status", null)
+                        .body()
+                        .contains("FAILED"));
+        assertThat(committed("unlettered")).isZero();
+
+        settings.remove("producer.override.max.request.size");
+        connect("unlettered", settings);
+        assertThat(totalOnceCommitted("unlettered", 2)).isEqualTo("[[1,0]]");
+        assertThat(letters("unlettered", 1).getFirst().value()).startsWith("nonsense");
+    }
+
     /** The consumer's patience is an hour for the usual minute, so that a stall fails whatever the machine's speed. */
     @Test
     void aDeletedTopicHoldsUpNoOther() throws Exception {
