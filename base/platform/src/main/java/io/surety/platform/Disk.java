@@ -29,12 +29,4 @@ public interface Disk {
     void move(String from, String to);
 
     long freeBytes();
-
-    /** Whether the directory is a copy of the one that was last sealed, or has been declared to be. */
-    default boolean isCopy() {
-        return false;
-    }
-
-    /** Makes this directory the original. Blocks until that is durable. */
-    default void seal() {}
 }

@@ -11,6 +11,7 @@ import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Release;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.api.MqttSessions.TakeTime;
 import io.surety.api.MqttSessions.Touch;
 import io.surety.api.MqttSessions.Wish;
@@ -54,6 +55,7 @@ final class SessionsTarget {
                 NOW_MS + 12_000L * turn,
                 1 << 20,
                 List.of(
+                        new Setbacks(turn, turn / 2, turn / 3),
                         new Open(connection, true),
                         new TakeTime(wish),
                         new InSession(new Caller(connection, turn, 1), new Bind(packet, wish, false)),

@@ -7,11 +7,14 @@ import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Guess;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.Wish;
@@ -60,18 +63,18 @@ class RemovalOrdersTest {
         assertThat(hasGap("wide")).isTrue();
         assertThat(hasGap("spared")).isFalse();
         assertThat(inDoubt()).containsExactly("homes");
-        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+        assertThat(knowingOfALoss()).isEqualTo(shared);
     }
 
     @ParameterizedTest
     @MethodSource("withItsDiskLost")
-    void sessionsBeginAnEraThoughNoStreamLostAnything(String steps) {
+    void sessionsKnowOfTheirLossThoughNoStreamLostAnything(String steps) {
         declareSpared();
         List<Integer> shared = loseBoth();
         follow(steps);
 
         assertThat(hasGap("spared")).isFalse();
-        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+        assertThat(knowingOfALoss()).isEqualTo(shared);
     }
 
     /** Some of these join after the removal is planned, and before it is committed. */
@@ -85,7 +88,7 @@ class RemovalOrdersTest {
         grid.simulation.runFor(aheadMs);
         follow("remove");
 
-        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+        assertThat(knowingOfALoss()).isEqualTo(shared);
     }
 
     /** Its disk is sound, but an old one would look the same. */
@@ -108,7 +111,7 @@ class RemovalOrdersTest {
         declareSpared();
         declareShared();
         follow("stop wipe start");
-        assertThat(takingAMessageAsNew()).hasSize(groups);
+        holdAMessageInEachGroup();
         lostAt = grid.simulation.nowMs() / 1000;
         cluster.machine(4).kill();
         grid.run(TwoLostNodes.REMOVAL_AFTER_SECONDS);
@@ -122,11 +125,6 @@ class RemovalOrdersTest {
         returnToALiveCopy(cluster.machine(3).disk()::restore, steps);
     }
 
-    @Test
-    void soDoesASnapshotOfItsRunningDisk() {
-        returnToALiveCopy(cluster.machine(3).disk()::rollBack, "start remove");
-    }
-
     private void returnToALiveCopy(Consumer<SimulatedDisk.Copy> goBack, String steps) {
         declareSpared();
         declareShared();
@@ -138,7 +136,7 @@ class RemovalOrdersTest {
 
         assertThat(hasGap("wide")).isTrue();
         assertThat(hasGap("spared")).isFalse();
-        assertThat(takingAMessageAsNew()).isEqualTo(shared);
+        assertThat(knowingOfALoss()).isEqualTo(shared);
     }
 
     @Test
@@ -149,7 +147,7 @@ class RemovalOrdersTest {
         SimulatedDisk.Copy copy = cluster.machine(3).disk().copy();
         follow("start");
         loseBoth();
-        cluster.machine(3).disk().rollBack(copy);
+        cluster.machine(3).disk().restore(copy);
         follow("start remove");
         assertThat(hasGap("wide")).isTrue();
         assertThat(hasGap("spared")).isFalse();
@@ -158,7 +156,7 @@ class RemovalOrdersTest {
     private void assertNothingIsLabelled() {
         assertThat(hasGap("wide")).isFalse();
         assertThat(inDoubt()).isEmpty();
-        assertThat(takingAMessageAsNew()).isEmpty();
+        assertThat(knowingOfALoss()).isEmpty();
     }
 
     /** Its one partition is on the control nodes. */
@@ -181,7 +179,7 @@ class RemovalOrdersTest {
 
     /** Returns the groups of sessions that were on both. */
     private List<Integer> loseBoth() {
-        assertThat(takingAMessageAsNew()).hasSize(groups);
+        holdAMessageInEachGroup();
         grid.run(5);
         lostAt = grid.simulation.nowMs() / 1000;
         cluster.machine(3).kill();
@@ -229,18 +227,31 @@ class RemovalOrdersTest {
     }
 
     /** Sends each group the same message every time, and never releases it. */
-    private List<Integer> takingAMessageAsNew() {
-        return IntStream.range(0, groups).filter(this::takesAsNew).boxed().toList();
+    private void holdAMessageInEachGroup() {
+        IntStream.range(0, groups).forEach(group -> assertThat(resend(group, 1)).isInstanceOf(Stamped.class));
     }
 
-    private boolean takesAsNew(int group) {
+    /** The groups that have a resend kept if they know nothing of it. They must doubt the one that they know, too. */
+    private List<Integer> knowingOfALoss() {
+        List<Integer> knowing = IntStream.range(0, groups)
+                .filter(group -> resend(group, 2) instanceof Guessed)
+                .boxed()
+                .toList();
+        for (int group = 0; group < groups; group++) {
+            Reply doubted = new Guessed(Guess.RESEND, Status.SETTLED);
+            assertThat(resend(group, 1)).isIn(doubted, knowing.contains(group) ? doubted : Status.SETTLED);
+        }
+        return knowing;
+    }
+
+    private Reply resend(int group, int packetId) {
         Connection connection = new Connection(group, ++connections, 3_600_000);
         long turn = ((Opened) take(group, new Open(connection, true))).turn();
-        Packet packet = new Packet(1, 1, 42, true);
+        Packet packet = new Packet(packetId, 1, 42, true);
         Bind bind = new Bind(packet, new Wish(7, BitSet.valueOf(new long[] {1}), List.of(5), 0), false);
         Reply reply = take(group, new InSession(new Caller(connection, turn, 1), bind));
         take(group, new InSession(new Caller(connection, turn, 2), new Answer(packet, true, true)));
-        return !Status.SETTLED.equals(reply);
+        return reply;
     }
 
     private Reply take(int group, Step step) {

@@ -1,14 +1,14 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.api.FileSizes;
 import io.surety.api.MqttSessions.Answer;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Connection;
+import io.surety.api.MqttSessions.Guess;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
@@ -41,11 +41,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that MQTT sessions have given outlive their nodes. */
 class SessionGroupsTest {
     private static final FileSizes SNAPSHOT_OFTEN = new FileSizes(256 << 10, 1 << 10, FileSizes.DEFAULT.feeds());
+
+    private enum Fate {
+        COUNTED,
+        COUNTED_AND_KEPT,
+        RESEND,
+        RESEND_AND_KEPT
+    }
 
     private SimulatedCluster cluster = new SimulatedCluster(1, 3, SNAPSHOT_OFTEN);
     private int groups =
@@ -69,7 +75,8 @@ class SessionGroupsTest {
             Opened opened = (Opened) take(node, client, new Open(connection, true));
             Bind bind = new Bind(
                     new Packet(1, 1, 42, true), new Wish(7, BitSet.valueOf(new long[] {1}), List.of(5), 0), false);
-            Stamped times = (Stamped) take(node, client, new InSession(new Caller(connection, opened.turn(), 1), bind));
+            Reply reply = take(node, client, new InSession(new Caller(connection, opened.turn(), 1), bind));
+            Stamped times = (Stamped) (reply instanceof Guessed guessed ? guessed.reply() : reply);
             assertThat(opened.resumed()).isEqualTo(client < earlier);
             if (client < earlier) {
                 assertThat(times.stamps()).containsExactly(given.get(client));
@@ -115,31 +122,31 @@ class SessionGroupsTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "40000, false"})
     void aResendIsKnownAfterAllRestart(int packetId, boolean repeated) {
-        assertThat(isTakenForAResend(packetId, false)).isFalse();
+        assertThat(publish(packetId, false)).isEqualTo(Fate.COUNTED);
         restartAll();
 
-        assertThat(isTakenForAResend(packetId, repeated)).isTrue();
+        assertThat(publish(packetId, repeated)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @Test
     void soItIsAfterEachNodeInTurnMovesToACopyOfItsDirectory() {
-        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
         for (int node = 0; node < cluster.size(); node++) {
             cluster.machine(node).kill();
             moveToACopy(node);
             cluster.simulation().runFor(3_000);
             cluster.restart(node);
             cluster.awaitServing();
-            assertThat(isTakenForAResend(1, false)).isTrue();
+            assertThat(publish(1, false)).isEqualTo(Fate.RESEND);
         }
         restartAll();
 
-        assertThat(isTakenForAResend(1, false)).isTrue();
+        assertThat(publish(1, false)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @Test
     void soItIsAfterARemovalThatLosesNothing() {
-        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
         cluster.addNode();
         cluster.awaitServing();
         cluster.machine(1).kill();
@@ -147,7 +154,7 @@ class SessionGroupsTest {
         cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(1)));
         cluster.simulation().runFor(5_000);
 
-        assertThat(isTakenForAResend(1, false)).isTrue();
+        assertThat(publish(1, false)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     /** The idle stream closes no second that would show the removal to be over. */
@@ -164,51 +171,76 @@ class SessionGroupsTest {
         cluster.simulation().runFor(10_000);
         cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(3)));
         cluster.simulation().runFor(60_000);
-        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
 
         IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
         cluster.machine(2).disk().wipe();
         IntStream.range(0, 3).forEach(cluster::restart);
         cluster.simulation().runFor(20_000);
 
-        assertThat(isTakenForAResend(1, true)).isTrue();
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "33, false"})
-    void aNewMessageCountsOnceAfterItsIdsReleaseIsForgotten(int packetId, boolean repeated) {
-        forgetTheReleaseOf(packetId, SimulatedDisk::restore);
-        assertThat(isTakenForAResend(packetId, repeated)).isFalse();
+    void aNewMessageCountsOnceAfterADeclaredReturn(int packetId, boolean repeated) {
+        forgetTheReleaseOf(packetId, (disk, copy) -> {
+            disk.restore(copy);
+            disk.breakSeal();
+        });
+        assertThat(publish(packetId, repeated)).isEqualTo(Fate.COUNTED_AND_KEPT);
         restartAll();
-        assertThat(isTakenForAResend(packetId, repeated)).isTrue();
+        assertThat(publish(packetId, repeated)).isEqualTo(Fate.RESEND_AND_KEPT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anyControlNodeCanDeclareIt(int declaring) {
+        forgetTheReleaseOf(1, (disk, copy) -> {
+            disk.restore(copy);
+            if (disk.equals(cluster.machine(declaring).disk())) {
+                disk.breakSeal();
+            }
+        });
+
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED_AND_KEPT);
     }
 
     @Test
-    @ExpectedToFail(value = "it is a restart in every byte", withExceptions = AssertionError.class)
-    void soItDoesAfterAReturnToSnapshotsOfTheDisks() {
-        forgetTheReleaseOf(1, SimulatedDisk::rollBack);
+    void itIsKeptAfterAnUndeclaredReturn() {
+        forgetTheReleaseOf(1, SimulatedDisk::restore);
 
-        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(publish(1, false)).isEqualTo(Fate.RESEND_AND_KEPT);
+        release(1, 1);
+        assertThat(publish(1, true)).isEqualTo(Fate.COUNTED);
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND);
     }
 
     @Test
-    void soItDoesIfOnlyRemovedNodesKnewOfTheRelease() {
+    void soItIsIfOnlyRemovedNodesKnewOfTheRelease() {
         giveUpTwoReplicasAfter(() -> release(1, 33));
 
-        assertThat(isTakenForAResend(33, true)).isFalse();
+        assertThat(publish(33, true)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @Test
-    @ExpectedToFail(value = "the lost replicas may have released it", withExceptions = AssertionError.class)
     void aResendIsKnownAfterMostReplicasAreGivenUp() {
         giveUpTwoReplicasAfter(() -> {});
 
-        assertThat(isTakenForAResend(33, true)).isTrue();
+        assertThat(publish(33, true)).isEqualTo(Fate.RESEND_AND_KEPT);
+    }
+
+    @Test
+    void oneThatOnlyTheyKnewOfIsKeptEvenOnALaterConnection() {
+        giveUpTwoReplicasAfter(() -> publish(1, 34, false));
+
+        assertThat(publish(35, false)).isEqualTo(Fate.COUNTED);
+        assertThat(publish(34, true)).isEqualTo(Fate.COUNTED_AND_KEPT);
     }
 
     /** The survivor has a message with the id 33, and misses the last step. */
     private void giveUpTwoReplicasAfter(Runnable lastStep) {
-        assertThat(isTakenForAResend(33, false)).isFalse();
+        assertThat(publish(33, false)).isEqualTo(Fate.COUNTED);
         cluster.simulation().runFor(5_000);
         cluster.machine(0).kill();
         cluster.simulation().runFor(3_000);
@@ -224,18 +256,17 @@ class SessionGroupsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the originals may have run on, and released it", withExceptions = AssertionError.class)
     void aResendIsKnownAfterAllNodesMoveToCopiesAtOnce() {
-        isTakenForAResend(1, false);
+        publish(1, false);
         restartAll(this::moveToACopy);
 
-        assertThat(isTakenForAResend(1, true)).isTrue();
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aResendIsKnownIfOnlySomeMoveAtEachStop(int moved) {
-        isTakenForAResend(1, false);
+        publish(1, false);
         for (int stop = 0; stop < cluster.size(); stop++) {
             int shift = stop;
             restartAll(node -> {
@@ -243,7 +274,7 @@ class SessionGroupsTest {
                     moveToACopy(node);
                 }
             });
-            assertThat(isTakenForAResend(1, true)).isTrue();
+            assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
         }
     }
 
@@ -255,10 +286,11 @@ class SessionGroupsTest {
                 disk.wipe();
             } else {
                 disk.restore(copy);
+                disk.breakSeal();
             }
         });
 
-        assertThat(isTakenForAResend(1, true)).isFalse();
+        assertThat(publish(1, true)).isEqualTo(Fate.COUNTED_AND_KEPT);
     }
 
     private void moveToACopy(int node) {
@@ -271,7 +303,7 @@ class SessionGroupsTest {
     void aCleanStartThatItsGroupCouldNotTakeEndsTheSession(long resumedAfterMs) {
         cluster = new SimulatedCluster(1, 5, SNAPSHOT_OFTEN);
         groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
-        assertThat(isTakenForAResend(1, false)).isFalse();
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
         cluster.simulation().runFor(1_000);
         cluster.machine(0).pause(3_000);
         cluster.simulation().runFor(2_000);
@@ -280,33 +312,40 @@ class SessionGroupsTest {
         cluster.simulation().runFor(resumedAfterMs);
         cluster.simulation().await(cluster.gateway(0).updateStreams());
 
-        assertThat(isTakenForAResend(1, true)).isFalse();
+        assertThat(publish(1, true)).isEqualTo(Fate.COUNTED);
     }
 
     @Test
     void theMapHoldsSoManyCleanStartsAndOnlyUntilTheirGroupHasThem() {
-        defer(0, 4096);
-        defer(0, 1);
-        assertThatThrownBy(() -> defer(4096, 4097)).hasMessageContaining("too many clean starts");
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
+        defer(1, 4097);
+        defer(1, 2);
         cluster.simulation().runFor(25_000);
-        defer(4096, 8192);
+        defer(4097, 8193);
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND);
+        defer(8193, 8194);
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
         cluster.simulation().requireNoHalt();
     }
 
     /** Each also ends the session that 0.3.0 named after its token, in another group. */
     @Test
     void itHoldsAsManyOfClientsWithTokens() {
-        defer(0, 0, 4096, client -> new Connection(client, 1, 0, ~client));
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
+        defer(1, 1, 4097, client -> new Connection(~client, 1, 0));
+        defer(0, 1, 4097, client -> new Connection(client, 1, 0, ~client));
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND);
 
-        assertThatNoException().isThrownBy(() -> defer(1, 0, 4096, client -> new Connection(~client, 1, 0)));
-        assertThatThrownBy(() -> defer(0, 0, 1, client -> new Connection(client, 2, 0, 1)))
-                .hasMessageContaining("too many clean starts");
+        defer(0, 1, 2, client -> new Connection(client, 2, 0, 1));
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     @Test
-    @ExpectedToFail(value = "every change of the map would carry them all", withExceptions = AssertionError.class)
     void aLargerFleetStartsCleanWhileItsGroupIsDown() {
-        assertThatNoException().isThrownBy(() -> defer(0, 10_000));
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
+        defer(0, 10_000);
+
+        assertThat(publish(1, true)).isEqualTo(Fate.RESEND_AND_KEPT);
     }
 
     private void defer(long firstClient, long endClient) {
@@ -324,7 +363,7 @@ class SessionGroupsTest {
 
     /** Takes every disk back to between a message's PUBREC and its PUBREL. */
     private void forgetTheReleaseOf(int packetId, BiConsumer<SimulatedDisk, SimulatedDisk.Copy> goBack) {
-        assertThat(isTakenForAResend(packetId, false)).isFalse();
+        assertThat(publish(packetId, false)).isEqualTo(Fate.COUNTED);
         List<SimulatedDisk.Copy> copies = new ArrayList<>();
         restartAll(node -> copies.add(cluster.machine(node).disk().copy()));
         release(1, packetId);
@@ -338,14 +377,31 @@ class SessionGroupsTest {
                 .isEqualTo(Status.DONE);
     }
 
-    private boolean isTakenForAResend(int packetId, boolean repeated) {
+    private Fate publish(int packetId, boolean repeated) {
+        return publish(0, packetId, repeated);
+    }
+
+    private Fate publish(int node, int packetId, boolean repeated) {
         Connection connection = new Connection(0, ++connections, 3_600_000);
-        long turn = ((Opened) take(0, 0, new Open(connection, true))).turn();
+        long turn = ((Opened) take(node, 0, new Open(connection, true))).turn();
         Packet packet = new Packet(packetId, 1, 42, repeated);
         Bind bind = new Bind(packet, new Wish(7, rows(1), List.of(5), 0), false);
-        Reply reply = take(0, 0, new InSession(new Caller(connection, turn, 1), bind));
-        take(0, 0, new InSession(new Caller(connection, turn, 2), new Answer(packet, true, true)));
-        return Status.SETTLED.equals(reply);
+        long sequence = 0;
+        Reply reply;
+        while (Status.AGAIN.equals(
+                reply = take(node, 0, new InSession(new Caller(connection, turn, ++sequence), bind)))) {
+            cluster.simulation().runFor(500);
+        }
+        take(node, 0, new InSession(new Caller(connection, turn, ++sequence), new Answer(packet, true, true)));
+        return switch (reply) {
+            case Stamped times when !times.inherited() -> Fate.COUNTED;
+            case Guessed(Guess guess, Stamped times)
+            when guess == Guess.NEW_MESSAGE && !times.inherited() -> Fate.COUNTED_AND_KEPT;
+            case Status.SETTLED -> Fate.RESEND;
+            case Guessed(Guess guess, Status status)
+            when guess == Guess.RESEND && status == Status.SETTLED -> Fate.RESEND_AND_KEPT;
+            default -> throw new AssertionError(reply);
+        };
     }
 
     @Test

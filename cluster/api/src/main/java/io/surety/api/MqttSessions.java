@@ -25,12 +25,16 @@ public interface MqttSessions {
      *
      * @param nonce tells it from the client's other connections
      * @param expiryMs for how long the client may resume the session once it has ended
-     * @param token a digest of the one that it has, or 0. A client has a session for each, and a new one begins as a copy
-     *     of the last that it used.
+     * @param token 0 in the client's one persistent session. A connection whose session ends with it has a digest of
+     *     its token, so that no other token can cut it off.
      */
     record Connection(long client, long nonce, long expiryMs, long token) {
         public Connection(long client, long nonce, long expiryMs) {
             this(client, nonce, expiryMs, 0);
+        }
+
+        public Connection withNoToken() {
+            return new Connection(client, nonce, expiryMs);
         }
     }
 
@@ -91,7 +95,7 @@ public interface MqttSessions {
     sealed interface Step {}
 
     /**
-     * Comes before the CONNACK, and shuts out the client's earlier connections.
+     * Comes before the CONNACK, and shuts out the client's earlier connections. One with a token also ends the persistent session.
      *
      * @param mayResume false for Clean Start, or if the client has been told that there is no session
      * @param earliestMs with {@code latestMs}, the cluster's times between which the CONNECT reached its node. It yields to
@@ -103,10 +107,19 @@ public interface MqttSessions {
         }
     }
 
-    /** Asks for a session that 0.3.0 named after a client and its token. It is {@link Exported} if it can be resumed. */
+    /**
+     * Tells a group of what may have made it forget steps. Each number rises at each such event, and is 0 before the first.
+     *
+     * @param doubt any message that it holds may have been released
+     * @param loss besides, it may lack messages that are saved
+     * @param declaredReturn an operator says that it has gone back
+     */
+    record Setbacks(long doubt, long loss, long declaredReturn) implements Step {}
+
+    /** Asks for a session that an earlier release knew by another name. It is {@link Exported} if it can be resumed. */
     record Export(long client) implements Step {}
 
-    /** Gives such a session to a connection that is about to open, unless its token has one. */
+    /** Gives such a session to a connection that is about to open. */
     record Adopt(Open next, Exported session) implements Step {}
 
     /** For a message that will not be sent again. */
@@ -196,6 +209,16 @@ public interface MqttSessions {
     /** Like {@link Status#SETTLED}, for a message that was kept since it was not all saved. */
     record Kept(String reason) implements Reply {}
 
+    /** What a message was taken for, where {@link Setbacks} leave that unknown. They are stored by position. */
+    enum Guess {
+        NONE,
+        RESEND,
+        NEW_MESSAGE
+    }
+
+    /** The reply to a {@link Bind} whose message must be kept before it is acknowledged. */
+    record Guessed(Guess guess, Reply reply) implements Reply {}
+
     /** They are sent by position. */
     enum Status implements Reply {
         DONE,
@@ -218,7 +241,8 @@ public interface MqttSessions {
 
     /**
      * Leaves clean starts of sessions that end with their connections to the control group, for a group that cannot take
-     * them. Each comes before any {@link Open} of its client from a node that has updated its streams since.
+     * them. Each comes before any {@link Open} of its client from a node that has updated its streams since. If too many
+     * wait already, the group has a {@link Setbacks#doubt} instead.
      */
     CompletableFuture<Void> defer(int group, List<Open> cleanStarts);
 }

@@ -38,6 +38,12 @@ final class FakeSessions implements MqttSessions {
         machines.clear();
     }
 
+    synchronized void tell(Setbacks setbacks) {
+        for (int group = 0; group < groups; group++) {
+            commit(group, List.of(setbacks));
+        }
+    }
+
     @Override
     public synchronized CompletableFuture<Integer> groups(boolean place) {
         placed = placed || place;

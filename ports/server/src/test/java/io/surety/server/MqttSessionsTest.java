@@ -16,6 +16,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.api.MqttSessions;
 import io.surety.api.MqttSessions.InSession;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.server.access.Access;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients whose sessions outlast their connections. Each connection is to a new node. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -616,13 +616,13 @@ class MqttSessionsTest {
         assertThat(loadsByTime(1)).containsExactly(5L, 1L);
     }
 
+    /** A limit: with one key, time and value, they are one reading. */
     @Test
-    @ExpectedToFail(value = "a reading does not say which message it came from", withExceptions = AssertionError.class)
-    void aResendDoesNotTakeAnEqualReadingForItsOwn() throws Exception {
+    void aResendTakesAnEqualReadingWithItsTimeForItsOwn() throws Exception {
         gateway.saved.put(List.of(7_000L, 1L), 1_000L);
         leaveBeforeTheVerdict();
         resend("1,1");
-        assertThat(gateway.saved).hasSize(2);
+        assertThat(loadsByTime(1)).containsExactly(1L);
     }
 
     @ParameterizedTest
@@ -653,18 +653,68 @@ class MqttSessionsTest {
         hangUp();
     }
 
-    /** As Paho and Mosquitto do if they lose the PUBCOMP, and their first reconnection fails. */
+    /** A limit: a new pulse whose first send was lost looks the same as a client that breaks the standard. */
     @Test
-    @ExpectedToFail(
-            value = "a new, equal reading whose first send was lost looks the same",
-            withExceptions = AssertionError.class)
-    void aMessageThatIsPublishedAgainAfterItsReleaseCountsOnce() throws IOException {
+    void aMessageThatIsPublishedAgainAfterItsReleaseIsNew() throws IOException {
         connect(false);
         publish(1, "meter", "1,1");
         expect(MqttMessageType.PUBREC);
         release();
         resend("1,1");
-        assertThat(gateway.saved).hasSize(1);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMessageInDoubtIsKeptBeforeItIsAcknowledged(MqttVersion spoken) throws Exception {
+        version = spoken;
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        sessions.tell(new Setbacks(1, 0, 0));
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> room = new CompletableFuture<>();
+        gateway.kept.hasRoom = _ -> {
+            asked.complete(null);
+            return room;
+        };
+        connect(false);
+        publish(1, "meter", "1,1");
+        asked.join();
+        expectNoAnswerYet();
+        room.complete(true);
+        expect(MqttMessageType.PUBREC);
+        release();
+        resend("1,1");
+
+        assertThat(gateway.saved).hasSize(2);
+        assertThat(keptDoubts()).containsExactly("taken_for_a_resend 1,1");
+    }
+
+    @Test
+    void withNoRoomItIsNotAcknowledgedAndItsNextSendIsKept() throws Exception {
+        connect(false);
+        publish(1, "meter", "1,1");
+        expect(MqttMessageType.PUBREC);
+        sessions.tell(new Setbacks(1, 0, 1));
+        gateway.kept.hasRoom = _ -> completedFuture(false);
+        connect(false);
+        publish(1, "meter", "1,1");
+        client.publish(2, "timed", "1,2,1");
+        assertThat(client.read().fixedHeader().messageType())
+                .as("answers come in order")
+                .isEqualTo(MqttMessageType.PUBACK);
+        gateway.kept.hasRoom = _ -> completedFuture(true);
+        resend("1,1");
+
+        assertThat(loadsByTime(1)).containsExactly(1L, 1L);
+        assertThat(keptDoubts()).containsExactly("taken_as_new 1,1");
+    }
+
+    private List<String> keptDoubts() throws Exception {
+        try (Server node = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0)) {
+            return KeptDoubts.at(node);
+        }
     }
 
     private void resend(String payload) throws IOException {

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MqttTest {
@@ -459,14 +458,15 @@ class MqttTest {
         assertThat(gateway.saved).isEmpty();
     }
 
+    /** It may be a held-up copy, or the reading of a plug whose clock has been put right. */
     @Test
-    @ExpectedToFail(value = "it looks like a new send, and cannot be sent back", withExceptions = AssertionError.class)
-    void aHeldUpCopyAtQos0OfARowThatWasFutureDoesNotCount() throws IOException {
+    void aRowAtQos0ThatWasOnceFutureCountsAndIsKept() throws Exception {
         gateway.onceFuture.add(List.of(1_000L, 1L));
         MqttClient client = connect(MqttVersion.MQTT_5, "a");
         client.publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(1).getBytes(UTF_8));
         client.publish(1, CSV, reading(2));
         client.readAck();
-        assertThat(gateway.saved).containsOnlyKeys(List.of(1_000L, 2L));
+        assertThat(gateway.saved).containsOnlyKeys(List.of(1_000L, 1L), List.of(1_000L, 2L));
+        assertThat(KeptDoubts.at(server)).containsExactly("once_future " + reading(1));
     }
 }

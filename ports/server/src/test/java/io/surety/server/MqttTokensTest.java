@@ -13,12 +13,15 @@ import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Step;
 import io.surety.client.Credentials;
+import io.surety.server.access.Access;
 import io.surety.server.access.ClusterSecrets;
 import io.surety.server.access.NodeSecrets;
 import io.surety.server.access.Role;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,7 +31,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A meter of equal pulses, all with one packet id, that connects with various tokens. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,6 +42,7 @@ class MqttTokensTest {
 
     private final FakeGateway gateway = new FakeGateway();
     private final List<MqttClient> clients = new ArrayList<>();
+    private Access access;
     private SSLContext tls;
     private Server server;
 
@@ -47,15 +53,16 @@ class MqttTokensTest {
         gateway.sessions.regroup(3);
         ClusterSecrets secrets = new ClusterSecrets(directory.resolve("secrets"));
         Path own = secrets.provide(HOST);
-        var access = NodeSecrets.read(own).clients();
+        access = NodeSecrets.read(own).clients();
         Files.writeString(
                 own.resolve("tokens.sha256"),
-                "ingest %s\ningest %s\ningest %s\nadmin %s\n"
+                "ingest %s\ningest %s\ningest %s\nadmin %s\nread %s\n"
                         .formatted(
                                 access.holderOf("old"),
                                 access.holderOf("new"),
                                 access.holderOf("third"),
-                                access.holderOf("admin")));
+                                access.holderOf("admin"),
+                                access.holderOf("read")));
         server = Server.start(gateway, NodeSecrets.read(own).clients(), HOST, 0, 0, 0);
         tls = Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.INGEST))
                 .tls()
@@ -144,32 +151,40 @@ class MqttTokensTest {
         return client;
     }
 
-    @Test
-    void twoMetersThatShareAnIdButNotATokenAreEachCountedExactly() throws IOException {
-        for (int counted = 0; counted < 6; counted += 2) {
-            MqttClient first = pulse(connect("old", false, counted > 0), counted + 1);
-            pulse(connect("new", false, true), "2,1", counted + 2);
-            release(counted == 2 ? first : pulse(connect("old", false, true), counted + 2));
-            release(pulse(connect("new", false, true), "2,1", counted + 2));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "no token may clean another's session", withExceptions = AssertionError.class)
-    void aNewPulseCountsAfterACleanStartWithAnotherToken() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "admin"})
+    void aNewPulseCountsAfterACleanStartWithAnotherToken(String other) throws IOException {
         pulse(connect("old", false, false), 1).close();
-        connect("new", true, false).close();
-        pulse(connect("old", false, true), 2);
+        connect(other, true, false).close();
+        pulse(connect("old", false, false), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "admin"})
+    void anotherSendersTokenTakesOverTheSession(String other) throws IOException {
+        MqttClient first = pulse(connect("old", false, false), 1);
+        release(pulse(connect(other, false, true), 1));
+        assertThat(first.read()).isNull();
     }
 
     @Test
-    void noOtherTokenCutsOffOrCleansASession() throws IOException {
+    void noReadTokenCutsOffOrCleansASession() throws IOException {
         MqttClient first = pulse(connect("old", false, false), 1);
-        release(connect("admin", false, false));
-        release(connect("new", false, true));
-        connect("new", true, false);
+        release(connect("read", false, false));
+        connect("read", true, false);
         pulse(first, 1);
         pulse(connect("old", false, true), 1);
+    }
+
+    @Test
+    void noOtherTokenCutsOffAClientThatHasNoSession() throws IOException {
+        MqttClient first = pulse(connect("old", true, false), 1);
+        for (String other : List.of("new", "admin", "read")) {
+            release(connect(other, false, false));
+            release(connect(other, true, false));
+        }
+        release(pulse(first, 1));
+        pulse(first, 2);
     }
 
     @Test
@@ -179,17 +194,22 @@ class MqttTokensTest {
         pulse(connect("new", false, false), 2);
     }
 
-    @Test
-    void aSessionThatWasNamedAfterItsTokenIsResumed() throws IOException {
-        leaveAPulseInASessionNamedAfterItsToken();
-        release(pulse(connect("old", false, true), 1));
-        pulse(connect("old", false, true), 2);
+    /** 0.3.0 named a session after its token, and 0.3.1 the admin's after that role. */
+    @ParameterizedTest
+    @CsvSource({"old, false", "admin, false", "admin, true"})
+    void aSessionOfAnEarlierReleaseIsResumed(String token, boolean byRole) throws Exception {
+        leaveAPulseInASessionNamedAfter(byRole ? "ADMIN" : access.holderOf(token));
+        release(pulse(connect(token, false, true), 1));
+        pulse(connect(token, false, true), 2);
         pulse(connect("new", false, true), 2);
+        assertThat(gateway.kept.read(0, Long.MAX_VALUE).join())
+                .as("the resend is in doubt")
+                .isNotEmpty();
     }
 
     @Test
-    void itPassesToAnotherTokenAfterOneConnection() throws IOException {
-        leaveAPulseInASessionNamedAfterItsToken();
+    void itPassesToAnotherTokenAfterOneConnection() throws Exception {
+        leaveAPulseInASessionNamedAfter(access.holderOf("old"));
         MqttClient first = connect("old", false, true);
         release(first);
         pulse(first, 2);
@@ -197,13 +217,14 @@ class MqttTokensTest {
         pulse(connect("old", false, true), 3);
     }
 
-    private void leaveAPulseInASessionNamedAfterItsToken() throws IOException {
+    private void leaveAPulseInASessionNamedAfter(String scope) throws Exception {
         pulse(connect("old", false, false), 1);
         gateway.sessions.regroup(3);
+        byte[] name = MessageDigest.getInstance("SHA-256").digest(("meter\0" + scope).getBytes(UTF_8));
         for (Step step : List.copyOf(gateway.sessions.taken)) {
             if (step instanceof InSession(Caller caller, var action)) {
                 Connection named = new Connection(
-                        caller.connection().token(), 1, caller.connection().expiryMs());
+                        ByteBuffer.wrap(name).getLong(), 1, caller.connection().expiryMs());
                 Step stored = new InSession(new Caller(named, caller.turn(), caller.sequence()), action);
                 gateway.sessions
                         .take(Math.floorMod(named.client(), 3), List.of(stored))

@@ -174,16 +174,6 @@ final class HostDisk implements Disk {
     }
 
     @Override
-    public boolean isCopy() {
-        return new Seal(this, root).isBroken();
-    }
-
-    @Override
-    public void seal() {
-        new Seal(this, root).renew();
-    }
-
-    @Override
     public long freeBytes() {
         // It is asked for every batch, and the system call costs more than a small batch does.
         FreeSpace known = freeSpace;

@@ -51,40 +51,6 @@ class HostDiskTest {
         disk.close();
     }
 
-    @Test
-    void aCopyIsKnownUntilItIsSealedEvenIfItIsPutBackOverTheOriginal(@TempDir Path top) throws Exception {
-        HostDisk original = new HostDisk(top.resolve("original"), Runnable::run);
-        assertThat(original.isCopy()).isFalse();
-        original.seal();
-        copyAll(top, "original", "copy");
-        assertThat(original.isCopy()).isFalse();
-        HostDisk copy = new HostDisk(top.resolve("copy"), Runnable::run);
-        assertThat(copy.isCopy()).isTrue();
-        copy.close();
-
-        original.seal();
-        copyAll(top, "copy/.", "original");
-        assertThat(original.isCopy()).isTrue();
-        original.seal();
-        original.close();
-
-        HostDisk renamed = new HostDisk(Files.move(top.resolve("original"), top.resolve("renamed")), Runnable::run);
-        assertThat(renamed.isCopy()).isFalse();
-        Files.createFile(top.resolve("renamed/seal.broken"));
-        assertThat(renamed.isCopy()).isTrue();
-        renamed.seal();
-        assertThat(renamed.isCopy()).isFalse();
-        renamed.close();
-    }
-
-    private static void copyAll(Path top, String from, String to) throws Exception {
-        assertThat(new ProcessBuilder("cp", "-a", from, to)
-                        .directory(top.toFile())
-                        .start()
-                        .waitFor())
-                .isZero();
-    }
-
     /** A directory can be opened, and then every read of it fails, as on a bad sector. */
     @Test
     @EnabledOnOs(OS.LINUX)

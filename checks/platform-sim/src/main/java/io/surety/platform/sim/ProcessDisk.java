@@ -70,16 +70,6 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
-    public boolean isCopy() {
-        return device().isCopy;
-    }
-
-    @Override
-    public void seal() {
-        device().isCopy = false;
-    }
-
-    @Override
     public long freeBytes() {
         return device().freeBytes();
     }

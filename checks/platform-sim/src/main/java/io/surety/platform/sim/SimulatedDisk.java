@@ -56,9 +56,6 @@ public final class SimulatedDisk {
     private long hungUntilUs;
     private long bytesRead;
 
-    /** See {@link io.surety.platform.Disk#isCopy}. */
-    boolean isCopy;
-
     SimulatedDisk(EventQueue events, RandomGenerator random) {
         this.events = events;
         this.random = random;
@@ -89,7 +86,6 @@ public final class SimulatedDisk {
 
     /** Empties the disk. Do it while the machine is down. */
     public void wipe() {
-        isCopy = false;
         files.clear();
         unsettledDeletes.clear();
     }
@@ -102,14 +98,13 @@ public final class SimulatedDisk {
 
     /** Puts a copy in place of everything. Do it while the machine is down. */
     public void restore(Copy copy) {
-        rollBack(copy);
-        isCopy = true;
-    }
-
-    /** The same below the file system, so that no file can tell. */
-    public void rollBack(Copy copy) {
         wipe();
         copy.files.forEach(this::replace);
+    }
+
+    /** Declares that the directory has gone back, as an operator does. Do it while the machine is down. */
+    public void breakSeal() {
+        replace("seal.broken", new byte[0]);
     }
 
     /** Fails every read that covers one byte of a file, until the file is replaced. */

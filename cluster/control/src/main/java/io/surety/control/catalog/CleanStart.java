@@ -2,7 +2,6 @@ package io.surety.control.catalog;
 
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Open;
-import io.surety.protocol.SuretyException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.stream.Stream;
  * journal/sessions-that-did-not-end.md.
  */
 public record CleanStart(long client, long nonce, long token, long earliestMs, long latestMs) {
-    /** In all groups together, since every change of the map carries their starts to every node. Each has up to two. */
+    /** In all groups together, since every change of the map carries their starts to every node. Each has up to three. */
     private static final int MAX_DEVICES = 4096;
 
     public record Batch(int group, List<CleanStart> starts) {}
@@ -33,7 +32,7 @@ public record CleanStart(long client, long nonce, long token, long earliestMs, l
         return token == 0 ? client : token;
     }
 
-    /** A session's latest is enough. */
+    /** A session's latest is enough. If there are too many, any of the group's sessions may have ended. */
     public static void hold(Draft draft, Batch batch) {
         List<SideGroup> groups = draft.map().sessions();
         SideGroup group = groups.get(batch.group);
@@ -49,9 +48,10 @@ public record CleanStart(long client, long nonce, long token, long earliestMs, l
                 .distinct()
                 .count();
         if (devices > MAX_DEVICES) {
-            throw SuretyException.unavailable("too many clean starts wait for " + group.title());
+            SideGroup.note(draft, SideGroup.Setback.DOUBT, group.name()::equals);
+        } else {
+            put(draft, group.holding(List.copyOf(bySession.values())));
         }
-        put(draft, group.holding(List.copyOf(bySession.values())));
         // Or a node that has yet to hear of this could resume the session.
         draft.catalogChanged();
     }

@@ -153,6 +153,7 @@ public final class Draft {
         resumptions.add(new Resumption(token, base.version(), safe, byRemoval, lastDecided));
         resumptions.retainAll(Resumption.stillNeeded(resumptions, enrolments));
         interruptLoads();
+        SideGroup.note(this, SideGroup.Setback.DOUBT, _ -> true);
         if (!byRemoval) {
             // The whole cluster may have been stopped, and the first nodes to stop are not lost for that.
             attendance = attendance.withDown(Set.of(), clusterTimeMs);

@@ -1,7 +1,5 @@
 package io.surety.control.catalog;
 
-import java.util.List;
-
 /**
  * The group that keeps refused messages. A cluster has none until it must keep one.
  *
@@ -12,7 +10,7 @@ public record KeptEntry(long version, Placement placement) {
     public static final String NAME = "kept";
 
     SideGroup group() {
-        return new SideGroup(NAME, version, placement, 0, List.of());
+        return new SideGroup(NAME, version, placement);
     }
 
     public static void create(Draft draft) {

@@ -82,10 +82,10 @@ public final class Mending {
     /**
      * Gives a gap to each stream with a partition that has lost most of its logs. Those may have gone on until now, unheard by
      * any node that is left. If the last copy also lacks slides that were known to be closed, {@link #mend} finds that later.
-     * Such a group of MQTT sessions begins a new era.
+     * Such a group of MQTT sessions is told of its loss.
      */
     static void labelLostMajorities(Draft draft, List<String> groups) {
-        SideGroup.noteSessionsWentBack(draft, groups::contains);
+        SideGroup.note(draft, SideGroup.Setback.LOSS, groups::contains);
         ControlState state = draft.state();
         for (StreamEntry stream : state.map().startedStreams()) {
             long floor = Math.max(

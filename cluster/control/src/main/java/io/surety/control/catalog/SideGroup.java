@@ -1,8 +1,10 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.surety.api.MqttSessions.Setbacks;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -13,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param name that of the group, and of its {@link Part}
  * @param version the control state's version that created it
- * @param era rises whenever a group of sessions may have gone back to an earlier state
+ * @param doubt with {@code loss} and {@code declaredReturn}, the {@link Setbacks} of a group of sessions
  * @param cleanStarts those that a group of sessions may not have taken yet
  */
 public record SideGroup(
@@ -22,7 +24,13 @@ public record SideGroup(
         Placement placement,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        long era,
+        long doubt,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long loss,
+
+        @JsonAlias("era") @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long declaredReturn,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<CleanStart> cleanStarts) {
@@ -30,6 +38,17 @@ public record SideGroup(
     private static final int MAX_SESSION_GROUPS = 16;
 
     private static final String SESSIONS = "sessions-";
+
+    /** What may have made a group of sessions forget steps. */
+    public enum Setback {
+        DOUBT,
+        LOSS,
+        DECLARED_RETURN
+    }
+
+    SideGroup(String name, long version, Placement placement) {
+        this(name, version, placement, 0, 0, 0, List.of());
+    }
 
     /** Their number never changes, since it decides each client's group and each group's milliseconds. */
     public static void createSessions(Draft draft) {
@@ -40,25 +59,34 @@ public record SideGroup(
                     Part.Kind.CONTROL,
                     Math.min(MAX_SESSION_GROUPS, map.nodes().size()));
             draft.putSessions(IntStream.range(0, placements.size())
-                    .mapToObj(index ->
-                            new SideGroup(SESSIONS + index, draft.version(), placements.get(index), 0, List.of()))
+                    .mapToObj(index -> new SideGroup(SESSIONS + index, draft.version(), placements.get(index)))
                     .toList());
             draft.record("placed the MQTT sessions", "a mapping has time: arrival");
         }
     }
 
-    /** An era goes on from the clock, since the map may have gone back too. */
-    public static void noteSessionsWentBack(Draft draft, Predicate<String> byName) {
+    /** Has the chosen groups of sessions doubt the messages that they hold. */
+    public static void note(Draft draft, Setback setback, Predicate<String> byName) {
         draft.putSessions(draft.map().sessions().stream()
-                .map(group -> byName.test(group.name)
-                        ? new SideGroup(
-                                group.name,
-                                group.version,
-                                group.placement,
-                                Math.max(group.era + 1, draft.clusterTimeMs()),
-                                group.cleanStarts)
-                        : group)
+                .map(group -> byName.test(group.name) ? group.after(setback, draft.clusterTimeMs()) : group)
                 .toList());
+    }
+
+    /** The numbers go on from the clock, since the map may have gone back too. */
+    private SideGroup after(Setback setback, long nowMs) {
+        long next = Math.max(Math.max(doubt, declaredReturn) + 1, nowMs);
+        return new SideGroup(
+                name,
+                version,
+                placement,
+                next,
+                setback == Setback.LOSS ? next : loss,
+                setback == Setback.DECLARED_RETURN ? next : declaredReturn,
+                cleanStarts);
+    }
+
+    public Setbacks setbacks() {
+        return new Setbacks(doubt, loss, declaredReturn);
     }
 
     public boolean keepsMessages() {
@@ -72,10 +100,10 @@ public record SideGroup(
     }
 
     SideGroup with(Placement newPlacement) {
-        return new SideGroup(name, version, newPlacement, era, cleanStarts);
+        return new SideGroup(name, version, newPlacement, doubt, loss, declaredReturn, cleanStarts);
     }
 
     SideGroup holding(List<CleanStart> starts) {
-        return new SideGroup(name, version, placement, era, starts);
+        return new SideGroup(name, version, placement, doubt, loss, declaredReturn, starts);
     }
 }

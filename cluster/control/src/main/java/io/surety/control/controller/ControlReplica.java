@@ -132,8 +132,8 @@ public final class ControlReplica {
         return machine.state();
     }
 
-    boolean mayHaveGoneBackToCopies() {
-        return view.joining().mayHaveGoneBackToCopies();
+    boolean returnIsDeclared() {
+        return view.joining().returnIsDeclared();
     }
 
     /** How long ago this node last became the controller. Cluster time may not have been known then. */

@@ -305,8 +305,8 @@ public final class Controller {
         Draft draft = new Draft(replica.state(), nowMs);
         if (isResumptionDue()) {
             draft.resume(links.peers().generation().value(), false);
-            if (replica.mayHaveGoneBackToCopies()) {
-                SideGroup.noteSessionsWentBack(draft, _ -> true);
+            if (replica.returnIsDeclared()) {
+                SideGroup.note(draft, SideGroup.Setback.DECLARED_RETURN, _ -> true);
             }
         }
         return draft;

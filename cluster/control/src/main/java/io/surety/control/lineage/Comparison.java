@@ -34,14 +34,14 @@ final class Comparison {
      * @param askersToken what the answering node holds for the asking one, whether or not it takes that for a control node
      * @param knowsAsker false if its directory is from before the asking node was added
      * @param sawAskerLeave whether it has run since the asking node last took part, so that no other history can have begun
-     * @param onCopy whether its directory is a copy, on which it has yet to join
+     * @param sealBroken whether it started with a broken {@link Seal}, and has yet to join
      */
     record Word(
             @Nullable Lineage directory,
             Token askersToken,
             boolean knowsAsker,
             boolean sawAskerLeave,
-            boolean onCopy) {}
+            boolean sealBroken) {}
 
     private static final Method<String, Word> COMPARE =
             new Method<>("control.compare", Network.Lane.URGENT, Codec.STRING, Codec.json(Word.class));
@@ -51,7 +51,7 @@ final class Comparison {
     private final Formation formation;
     private final DataDirectory directory;
     private final Joining.Control control;
-    private final boolean startedOnCopy;
+    private final boolean sealWasBroken;
     private final Set<String> asking = new HashSet<>();
 
     /** This node's own too. */
@@ -59,7 +59,7 @@ final class Comparison {
 
     private Runnable onPassed = () -> {};
     private boolean passed;
-    private volatile boolean matchedAnOriginal;
+    private volatile boolean returnIsDeclared;
 
     Comparison(Links links, Formation formation, DataDirectory directory, Joining.Control control) {
         this.links = links;
@@ -67,7 +67,8 @@ final class Comparison {
         this.formation = formation;
         this.directory = directory;
         this.control = control;
-        this.startedOnCopy = links.platform().disk().isCopy();
+        this.sealWasBroken = Seal.isBroken(links.platform().disk());
+        this.returnIsDeclared = sealWasBroken;
         links.rpc().serve(COMPARE, asker -> CompletableFuture.completedFuture(wordFor(asker)));
     }
 
@@ -82,8 +83,8 @@ final class Comparison {
     }
 
     /** Safe on any loop. */
-    boolean matchedAnOriginal() {
-        return matchedAnOriginal;
+    boolean returnIsDeclared() {
+        return returnIsDeclared;
     }
 
     @Nullable
@@ -105,7 +106,7 @@ final class Comparison {
                 control.joined() ? control.state().map().tokenOf(asker) : tokenIn(own, asker),
                 own == null || formation.identity().hasMember(asker),
                 links.consensus().sawLeave(Part.CONTROL, asker),
-                startedOnCopy && !links.peers().generation().joined());
+                sealWasBroken && !links.peers().generation().joined());
     }
 
     private void round() {
@@ -126,6 +127,9 @@ final class Comparison {
                 word -> {
                     asking.remove(node);
                     words.put(node, word);
+                    if (word.sealBroken) {
+                        returnIsDeclared = true;
+                    }
                     decide();
                 },
                 _ -> {
@@ -150,7 +154,6 @@ final class Comparison {
                 || links.peers().generation().joined()
                 || ((heardEnough || vouchedFor) && agreed)) {
             passed = true;
-            matchedAnOriginal = words.values().stream().anyMatch(word -> word.directory != null && !word.onCopy);
             onPassed.run();
         } else if (heardEnough && mayGiveWay(others.size() + 1)) {
             directory.setAside();

@@ -106,12 +106,9 @@ public final class Joining {
         return comparison.waitingFor();
     }
 
-    /**
-     * Whether this node is on a copy, and so is every control node that it was compared with and that has any data. One on
-     * its original would have seen the cluster run on. Safe on any loop.
-     */
-    public boolean mayHaveGoneBackToCopies() {
-        return links.platform().disk().isCopy() && !comparison.matchedAnOriginal();
+    /** Whether this node, or a control node that it has been compared with, has a broken {@link Seal}. Safe on any loop. */
+    public boolean returnIsDeclared() {
+        return comparison.returnIsDeclared();
     }
 
     /** The control nodes that keep this one from voting, since their directories are from before it was added. */
@@ -276,8 +273,8 @@ public final class Joining {
         if (admission.sawMore() && !comparison.passed()) {
             formation.forgetHistory();
         }
-        // The control group has resumed by now, and so has noted whether it did from a copy.
-        links.platform().disk().seal();
+        // The control group has resumed by now, and so has noted whether that was a declared return.
+        Seal.mend(links.platform().disk());
         generation.join();
         loop.when(
                 directory.note(lineage.inUseSince(admission.firstVersion()).seeing(admission.seen())),

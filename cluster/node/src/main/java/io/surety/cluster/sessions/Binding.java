@@ -3,6 +3,7 @@ package io.surety.cluster.sessions;
 import io.surety.api.MqttSessions.Bind;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Guess;
 import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.protocol.bytes.ByteReader;
@@ -52,8 +53,11 @@ final class Binding {
     boolean settled;
     String keptFor = "";
 
-    /** Whether the client has since been told that there is no session, or has released it with another token. */
+    /** Whether the client has since been told that there is no session. */
     boolean orphaned;
+
+    /** Any but the first has each send of it kept. */
+    Guess guess = Guess.NONE;
 
     /** Whether its times are final, since it may have been kept as refused. */
     boolean refused;
@@ -157,7 +161,7 @@ final class Binding {
                 .putVarint(answered.ordinal());
         SessionCalls.STAMPS.write(out.putBoolean(received).putBoolean(settled).putBoolean(orphaned), stamps);
         Doubt.CODEC.list().write(out.putString(keptFor).putSigned(turn), doubts);
-        out.putBoolean(refused);
+        out.putBoolean(refused).putVarint(guess.ordinal());
     }
 
     Binding copy() {
@@ -184,6 +188,7 @@ final class Binding {
                 ? List.of()
                 : List.copyOf(Doubt.CODEC.list().read(in));
         binding.refused = format.addedFlag(in);
+        binding.guess = format == Format.CURRENT ? SessionCalls.readGuess(in) : Guess.NONE;
         return binding;
     }
 }

@@ -6,7 +6,8 @@ import io.surety.protocol.bytes.MalformedBytesException;
 /** The versions of commands and snapshots. A command is applied by the rules of its own, since its replies were acted on. */
 enum Format {
     FIRST(1),
-    CURRENT(2);
+    BY_TOKEN(2),
+    CURRENT(3);
 
     final int version;
 

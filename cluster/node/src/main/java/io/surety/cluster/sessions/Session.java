@@ -13,11 +13,12 @@ import io.surety.mesh.Codec;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class Session {
     static final int BYTES = 224;
 
     /** How long a connection that has said nothing may still be open, and how long a resend may take with no session. */
-    private static final long SILENCE_MS = Duration.ofMinutes(10).toMillis();
+    static final long SILENCE_MS = Duration.ofMinutes(10).toMillis();
 
     /** How long a session with nothing in it stays, to shut out an earlier connection whose node was paused. */
     static final long FENCE_MS = Duration.ofMinutes(2).toMillis();
@@ -56,7 +57,7 @@ final class Session {
     boolean closed;
     int subscriptions;
 
-    /** Whether the client has since connected with another token. */
+    /** Only for {@link SessionsByToken}: whether the client has since connected with another token. */
     boolean setAside;
 
     private long usedAtMs;
@@ -125,6 +126,10 @@ final class Session {
     @Nullable
     Binding get(int packetId) {
         return bindings.get(packetId);
+    }
+
+    void forEachMessage(BiConsumer<Integer, Binding> action) {
+        bindings.forEach(action);
     }
 
     /** Whether a packet of the present connection is the message that its id has stood for. */
@@ -203,11 +208,6 @@ final class Session {
         }
     }
 
-    /** For a group that has gone back. Any of them may have been released since, and would swallow an equal reading. */
-    void forgetMessages() {
-        dropIf(_ -> true);
-    }
-
     void listDoubts(List<Inquests.Case> cases) {
         bindings.forEach((packetId, binding) ->
                 binding.doubts.forEach(doubt -> cases.add(new Inquests.Case(connection, packetId, doubt))));
@@ -222,33 +222,36 @@ final class Session {
         }
     }
 
-    /** @param ofClient its sessions with all tokens */
-    void release(Release release, Collection<Session> ofClient) {
+    /** Gives the message that the id stood for, if it is let go of. */
+    @Nullable
+    Binding release(Release release) {
         Binding binding = bindings.get(release.packetId());
-        if (binding != null && (binding.nonce != connection.nonce() || binding.number <= release.throughNumber())) {
-            drop(release.packetId());
-            for (Session other : ofClient) {
-                Binding twin = other.get(release.packetId());
-                // It goes only with the next connection, since no token may harm a client that is still there.
-                if (twin != null && twin.digest == binding.digest && twin.turn <= turn) {
-                    twin.received = true;
-                    twin.orphaned = true;
-                }
-            }
+        if (binding == null || (binding.nonce == connection.nonce() && binding.number > release.throughNumber())) {
+            return null;
         }
+        drop(release.packetId());
+        return binding;
     }
 
-    /** Takes on the messages that the client has since sent with another token. They displace none that may be resent. */
-    void catchUpWith(Session other, long nowMs) {
-        other.bindings.forEach((packetId, later) -> {
-            Binding own = bindings.get(packetId);
-            if (later.turn > turn && (own == null || own.orphaned || own.digest == later.digest)) {
-                Binding copy = later.copy();
-                copy.leftAtMs = nowMs;
-                bindings.put(packetId, copy);
+    /** Takes on a message of another session of its client. */
+    void inherit(int packetId, Binding binding, long nowMs) {
+        drop(packetId);
+        binding.leftAtMs = nowMs;
+        bindings.put(packetId, binding);
+        bytes += binding.bytes();
+    }
+
+    /** Takes on all of them. Under each id the later stays. Says whether that has lost a different one. */
+    boolean absorb(Session other, long nowMs) {
+        boolean lost = false;
+        for (Map.Entry<Integer, Binding> theirs : other.bindings.entrySet()) {
+            Binding own = bindings.get(theirs.getKey());
+            lost |= own != null && own.digest != theirs.getValue().digest;
+            if (own == null || own.turn < theirs.getValue().turn) {
+                inherit(theirs.getKey(), theirs.getValue(), nowMs);
             }
-        });
-        weigh();
+        }
+        return lost;
     }
 
     /** Takes a connection's last word, which holds even if a later one has been made. */
@@ -301,7 +304,7 @@ final class Session {
         bytes -= dropped == null ? 0 : dropped.bytes();
     }
 
-    private void dropIf(Predicate<Binding> unwanted) {
+    void dropIf(Predicate<Binding> unwanted) {
         if (bindings.values().removeIf(unwanted)) {
             weigh();
         }
@@ -322,8 +325,8 @@ final class Session {
     }
 
     /** That group's turns and age mean nothing in this one. */
-    static Session fromAnotherGroup(byte[] encoded, long nowMs) {
-        Session session = read(new ByteReader(encoded), Format.CURRENT);
+    static Session fromAnotherGroup(byte[] encoded, Format format, long nowMs) {
+        Session session = read(new ByteReader(encoded), format);
         session.turn = 0;
         session.usedAtMs = nowMs;
         session.boundAtMs = Long.MIN_VALUE;

@@ -12,6 +12,8 @@ import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Export;
 import io.surety.api.MqttSessions.Exported;
 import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Guess;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Kept;
 import io.surety.api.MqttSessions.Open;
@@ -20,6 +22,7 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -127,6 +130,11 @@ final class SessionCalls {
     private static void writeStep(ByteWriter out, Step step) {
         switch (step) {
             case Open open -> writeOpen(out.putByte(0), open);
+            case Setbacks setbacks ->
+                out.putByte(6)
+                        .putSigned(setbacks.doubt())
+                        .putSigned(setbacks.loss())
+                        .putSigned(setbacks.declaredReturn());
             case Export export -> out.putByte(3).putLong(export.client());
             case Adopt adopt -> {
                 writeOpen(out.putByte(5), adopt.next());
@@ -151,8 +159,9 @@ final class SessionCalls {
     }
 
     private static Step readStep(ByteReader in, Format format) {
-        return switch (in.getCount(5)) {
+        return switch (in.getCount(6)) {
             case 0 -> readOpen(in, format);
+            case 6 -> new Setbacks(in.getSigned(), in.getSigned(), in.getSigned());
             case 1 -> new TakeTime(readWish(in, format));
             case 3 -> new Export(in.getLong());
             case 5 -> new Adopt(readOpen(in, format), new Exported(in.getBytes()));
@@ -220,17 +229,24 @@ final class SessionCalls {
                         .putBoolean(stamped.refused());
             }
             case Exported session -> out.putByte(4).putBytes(session.encoded());
+            case Guessed guessed ->
+                writeReply(out.putByte(5).putVarint(guessed.guess().ordinal()), guessed.reply());
             case Kept kept -> out.putByte(3).putString(kept.reason());
             case Status status -> out.putByte(2).putVarint(status.ordinal());
         }
     }
 
+    static Guess readGuess(ByteReader in) {
+        return Guess.values()[in.getCount(Guess.values().length - 1)];
+    }
+
     private static Reply readReply(ByteReader in) {
-        return switch (in.getCount(4)) {
+        return switch (in.getCount(5)) {
             case 0 -> new Opened(in.getVarint(), in.getBoolean(), in.getByte(), PACKET_IDS.read(in), in.getSigned());
             case 1 -> new Stamped(STAMPS.read(in), in.getBoolean(), in.getBoolean(), in.getBoolean());
             case 3 -> new Kept(in.getString());
             case 4 -> new Exported(in.getBytes());
+            case 5 -> new Guessed(readGuess(in), readReply(in));
             default -> Status.values()[in.getCount(Status.values().length - 1)];
         };
     }

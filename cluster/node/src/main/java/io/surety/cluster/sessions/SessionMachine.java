@@ -13,6 +13,8 @@ import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Export;
 import io.surety.api.MqttSessions.Exported;
 import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Guess;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
@@ -20,6 +22,7 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
@@ -53,10 +56,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
 
     private long sweptAtMs;
     private long lastTurn;
-    private long era;
+    private Trust trust = new Trust();
     private long bytes;
 
-    /** Of the command that is being applied. */
+    /** Of the command that is being applied, or else the last. */
     private Format rules = Format.CURRENT;
 
     public SessionMachine(int group, int groups) {
@@ -64,16 +67,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     }
 
     public static byte[] command(long clusterTimeMs, long maxBytes, List<Step> steps) {
-        return command(clusterTimeMs, maxBytes, 0, steps);
-    }
-
-    /** @param era rises whenever the group may have gone back to an earlier state */
-    static byte[] command(long clusterTimeMs, long maxBytes, long era, List<Step> steps) {
         ByteWriter out = new ByteWriter()
                 .putByte(Format.CURRENT.version)
                 .putSigned(clusterTimeMs)
-                .putVarint(maxBytes)
-                .putSigned(era);
+                .putVarint(maxBytes);
         SessionCalls.STEPS.write(out, steps);
         return out.finish();
     }
@@ -86,13 +83,18 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     @Override
     public List<Reply> apply(long index, byte[] command) {
         ByteReader in = new ByteReader(command);
+        Format earlierRules = rules;
         rules = Format.read(in);
         long nowMs = in.getSigned();
         long maxBytes = in.getVarint();
-        long nextEra = rules.added(in, era);
-        if (nextEra > era) {
-            era = nextEra;
-            sessions.all().forEach(Session::forgetMessages);
+        if (rules == Format.BY_TOKEN && trust.noteReturn(in.getSigned(), lastTurn)) {
+            sessions.all().forEach(session -> session.dropIf(_ -> true));
+            weigh();
+        } else if (rules == Format.CURRENT && earlierRules != rules) {
+            trust.doubtThrough(lastTurn);
+            if (SessionsByToken.merge(sessions, ageMs)) {
+                trust.noteLoss(ageMs);
+            }
             weigh();
         }
         List<Step> steps = SessionCalls.steps(rules).read(in);
@@ -107,9 +109,10 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         for (Step step : steps) {
             replies.add(
                     switch (step) {
-                        case Open open -> {
-                            changeToken(open, maxBytes);
-                            yield charging(open.connection(), () -> open(open, maxBytes));
+                        case Open open -> openAll(open, maxBytes);
+                        case Setbacks setbacks -> {
+                            trust.note(setbacks, lastTurn, ageMs);
+                            yield Status.DONE;
                         }
                         case Finding finding -> charging(finding.connection(), () -> learn(finding));
                         case Export(long client) -> export(client);
@@ -137,24 +140,31 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         return session == null ? 0 : session.bytes();
     }
 
-    /** The other token's session goes on as it was, so no token can cut off or clean another's. */
-    private void changeToken(Open open, long maxBytes) {
+    private Reply openAll(Open open, long maxBytes) {
         Connection next = open.connection();
-        Session last = sessions.turnTo(next);
-        if (last == null || !open.mayResume() || !last.isResumable(ageMs) || !hasRoomFor(next, maxBytes)) {
-            return;
+        if (rules != Format.CURRENT) {
+            bytes += SessionsByToken.changeToken(sessions, open, hasRoomFor(next, maxBytes), ageMs);
+        } else if (next.token() != 0 && !endPersistent(open, maxBytes)) {
+            return Status.SUPERSEDED;
         }
-        Session own = sessions.of(next);
-        if (own != null && own.isResumable(ageMs)) {
-            bytes -= own.bytes();
-            own.catchUpWith(last, ageMs);
-            bytes += own.bytes();
-        } else {
-            Session heir = last.copy();
+        return charging(next, () -> open(open, maxBytes));
+    }
+
+    /** For a connection that wants none. If it resumes that session, it goes on with a copy. False if it comes too late. */
+    private boolean endPersistent(Open open, long maxBytes) {
+        Connection next = open.connection();
+        Session persistent = sessions.of(next.withNoToken());
+        Session heir =
+                persistent != null && open.mayResume() && persistent.isResumable(ageMs) ? persistent.copy() : null;
+        Open ending = new Open(next.withNoToken(), false, open.earliestMs(), open.latestMs());
+        if (Status.SUPERSEDED.equals(openAll(ending, maxBytes))) {
+            return false;
+        } else if (heir != null) {
             heir.renameFor(next);
             bytes += heir.bytes() - bytesOf(next);
             sessions.add(heir);
         }
+        return true;
     }
 
     List<Inquests.Case> doubts() {
@@ -180,10 +190,14 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         Connection next = adopt.next().connection();
         if (outlivedFence(adopt.next().earliestMs())) {
             return Status.SUPERSEDED;
-        } else if (sessions.of(next) == null) {
-            Session moved = Session.fromAnotherGroup(adopt.session().encoded(), ageMs);
+        }
+        Session moved = Session.fromAnotherGroup(adopt.session().encoded(), rules, ageMs);
+        Session own = sessions.of(next);
+        if (own == null) {
             moved.renameFor(next);
             sessions.add(moved);
+        } else if (rules == Format.CURRENT && own.absorb(moved, ageMs)) {
+            trust.noteLoss(ageMs);
         }
         return Status.DONE;
     }
@@ -274,7 +288,12 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
             }
             case Refuse refuse -> session.refuse(refuse.packet());
             case Answer answer -> session.answer(answer);
-            case Release release -> session.release(release, sessions.ofClient(connection.client()));
+            case Release release -> {
+                Binding released = session.release(release);
+                if (released != null && rules != Format.CURRENT) {
+                    SessionsByToken.releaseTwins(sessions, session, release.packetId(), released);
+                }
+            }
             case Close close -> {
                 session.close(connection.nonce(), close.answeredThroughNumber(), ageMs);
                 if (close.expiryMs() != Close.SAME_EXPIRY) {
@@ -294,14 +313,32 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
                 earlier != null && earlier.nonce == session.connection.nonce() && earlier.number > packet.number();
         Session.Match match =
                 earlier == null || overtaken ? Session.Match.NEW : session.match(earlier, packet, ageMs, rules);
-        Binding binding = earlier != null && match == Session.Match.SAME ? earlier : new Binding(packet.digest());
         if (match == Session.Match.NOT_KNOWN_YET) {
             return Status.AGAIN;
         } else if (earlier == null
                 && (bytes >= maxBytes || session.bytes() >= maxBytes / 4)
                 && !session.waitsFor(packet)) {
             return Status.FULL;
-        } else if (binding.settled) {
+        }
+        Binding binding = bindingFor(packet, session, match == Session.Match.SAME ? earlier : null);
+        Reply reply = giveTimes(session, bind, binding, overtaken);
+        return binding.guess == Guess.NONE || Status.NO_TIME_FREE.equals(reply)
+                ? reply
+                : new Guessed(binding.guess, reply);
+    }
+
+    private Binding bindingFor(Packet packet, Session session, @Nullable Binding matched) {
+        if (matched == null) {
+            return trust.forNoMatch(packet, ageMs);
+        }
+        return rules != Format.CURRENT || matched.isCarriedBy(session.connection, packet)
+                ? matched
+                : trust.forMatch(matched);
+    }
+
+    private Reply giveTimes(Session session, Bind bind, Binding binding, boolean overtaken) {
+        Packet packet = bind.packet();
+        if (binding.settled) {
             session.bind(packet, binding, null, ageMs);
             return binding.keptFor.isEmpty() ? Status.SETTLED : new MqttSessions.Kept(binding.keptFor);
         }
@@ -351,11 +388,9 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
     @Override
     public CompletableFuture<byte[]> snapshot() {
         ByteWriter out = new ByteWriter().putByte(Format.CURRENT.version);
-        stamps.write(out.putSigned(clockMs)
-                .putSigned(ageMs)
-                .putSigned(sweptAtMs)
-                .putVarint(lastTurn)
-                .putSigned(era));
+        out.putSigned(clockMs).putSigned(ageMs).putSigned(sweptAtMs).putVarint(lastTurn);
+        trust.write(out.putByte(rules.version));
+        stamps.write(out);
         sessions(Format.CURRENT).write(out, List.copyOf(sessions.all()));
         return CompletableFuture.completedFuture(out.finish());
     }
@@ -368,7 +403,8 @@ public final class SessionMachine implements ReplicatedMachine<List<Reply>> {
         ageMs = in.getSigned();
         sweptAtMs = in.getSigned();
         lastTurn = in.getVarint();
-        era = format.added(in, 0);
+        rules = format == Format.CURRENT ? Format.read(in) : format;
+        trust = Trust.read(in, format);
         stamps.read(in);
         sessions.all().clear();
         sessions(format).read(in).forEach(sessions::add);

@@ -65,9 +65,12 @@ public final class SessionRequests implements MqttSessions {
                 opening.add(export.client());
             }
         }
-        return entry.cleanStarts().stream()
-                .filter(start -> opening.contains(start.client()))
-                .map(CleanStart::asStep);
+        // The group's leader may have yet to hear of either.
+        return Stream.concat(
+                Stream.of(entry.setbacks()),
+                entry.cleanStarts().stream()
+                        .filter(start -> opening.contains(start.client()))
+                        .map(CleanStart::asStep));
     }
 
     @Override

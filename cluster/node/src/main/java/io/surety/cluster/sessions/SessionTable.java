@@ -38,15 +38,7 @@ final class SessionTable {
         byKey.put(new Key(session.connection), session);
     }
 
-    /** Makes a connection's token its client's last. Gives the session of the one that was, if that is another. */
-    @Nullable
-    Session turnTo(Connection connection) {
-        Session last = null;
-        for (Session session : ofClient(connection.client())) {
-            boolean other = session.connection.token() != connection.token();
-            last = other && !session.setAside ? session : last;
-            session.setAside = other;
-        }
-        return last;
+    void remove(Session session) {
+        byKey.remove(new Key(session.connection));
     }
 }

@@ -2,6 +2,7 @@ package io.surety.cluster.sessions;
 
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.cluster.services.NodeServices;
@@ -15,6 +16,7 @@ import io.surety.dataflow.load.DiskWatch;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.platform.HeapBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,7 +48,7 @@ public final class SessionsHost extends SideHost {
         group = open(machine, brandNew);
         links.leaders().open(entry.name(), group, loop).serve(SessionCalls.TAKE, steps -> {
             // Devices must still connect, since their partitions may have room.
-            if (!steps.stream().allMatch(Open.class::isInstance)) {
+            if (!steps.stream().allMatch(step -> step instanceof Open || step instanceof Setbacks)) {
                 DiskWatch.requireRoom(group.status());
             }
             return propose(requireClusterTimeMs(), steps).thenApply(replies -> {
@@ -86,8 +88,10 @@ public final class SessionsHost extends SideHost {
     /** There is a group for each node at most, so a node hosts about as many as each has replicas. */
     private CompletableFuture<List<Reply>> propose(long clusterTimeMs, List<Step> steps) {
         long maxBytes = heap.limitBytes() / HEAP_PARTS / placement().replicas().size();
-        long era = control.map().sessions().get(number).era();
-        return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, era, steps));
+        List<Step> all = new ArrayList<>(steps);
+        all.addFirst(control.map().sessions().get(number).setbacks());
+        return group.propose(SessionMachine.command(clusterTimeMs, maxBytes, all))
+                .thenApply(replies -> replies.subList(1, all.size()));
     }
 
     private void upkeep() {

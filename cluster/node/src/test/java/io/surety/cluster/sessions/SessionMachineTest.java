@@ -9,6 +9,8 @@ import io.surety.api.MqttSessions.Caller;
 import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Finding;
+import io.surety.api.MqttSessions.Guess;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
@@ -16,12 +18,14 @@ import io.surety.api.MqttSessions.Packet;
 import io.surety.api.MqttSessions.Refuse;
 import io.surety.api.MqttSessions.Release;
 import io.surety.api.MqttSessions.Reply;
+import io.surety.api.MqttSessions.Setbacks;
 import io.surety.api.MqttSessions.Stamp;
 import io.surety.api.MqttSessions.Stamped;
 import io.surety.api.MqttSessions.Status;
 import io.surety.api.MqttSessions.Step;
 import io.surety.api.MqttSessions.TakeTime;
 import io.surety.api.MqttSessions.Wish;
+import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
@@ -30,7 +34,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The machine is replaced by a copy from its snapshot after every step. */
 class SessionMachineTest {
@@ -41,6 +44,9 @@ class SessionMachineTest {
     private long nowMs = 900_000;
     private long maxBytes = 1 << 20;
     private long connections;
+
+    /** Whether commands are written as 0.3.1 did. */
+    private boolean byToken;
 
     private final class Link {
         final Connection connection;
@@ -74,8 +80,7 @@ class SessionMachineTest {
 
     private Reply take(Step step) {
         history.add(step);
-        Reply reply = machine.apply(0, SessionMachine.command(nowMs, maxBytes, List.of(step)))
-                .getFirst();
+        Reply reply = machine.apply(0, command(List.of(step))).getFirst();
         SessionMachine copy = new SessionMachine(1, 3);
         copy.restore(machine.snapshot().join());
         assertThat(copy.bytes()).isEqualTo(machine.bytes());
@@ -83,10 +88,19 @@ class SessionMachineTest {
         return reply;
     }
 
+    private byte[] command(List<Step> steps) {
+        if (!byToken) {
+            return SessionMachine.command(nowMs, maxBytes, steps);
+        }
+        ByteWriter out = new ByteWriter().putByte(2).putSigned(nowMs).putVarint(maxBytes);
+        SessionCalls.STEPS.write(out.putSigned(0), steps);
+        return out.finish();
+    }
+
     private void idle(long forMs) {
         for (long untilMs = nowMs + forMs; nowMs < untilMs; ) {
             nowMs += SessionMachine.SWEEP_PERIOD_MS;
-            machine.apply(0, SessionMachine.command(nowMs, maxBytes, List.of()));
+            machine.apply(0, command(List.of()));
         }
     }
 
@@ -167,29 +181,95 @@ class SessionMachineTest {
     }
 
     @Test
-    void aSessionGoesBackToATokenWhoseOwnHasExpired() {
+    void aMessageThatIsHeldUpPastACleanStartWithAnyTokenGetsNoTime() {
+        Link first = new Link(1, HOUR_MS);
+        take(new Open(new Connection(1, ++connections, 0, 2), false));
+        assertThat(first.publish(1, false)).isEqualTo(Status.SUPERSEDED);
+    }
+
+    @Test
+    void aConnectionThatWantsNoLastingSessionStillResumesOneAndEndsIt() {
+        Link first = new Link(1, HOUR_MS);
+        List<Long> given = times(first.publish(1, false));
+        Link last = new Link(1, 0, 2);
+        assertThat(last.opened.resumed()).isTrue();
+        assertThat(first.publish(2, false)).isEqualTo(Status.SUPERSEDED);
+        assertThat(new Link(1, 0, 3).opened.resumed()).isFalse();
+        assertThat(times(last.publish(1, false))).isEqualTo(given);
+        assertThat(new Link(1, HOUR_MS).opened.resumed()).isFalse();
+    }
+
+    @Test
+    void aDoubtCoversEachSendOfAnEarlierConnectionsMessagesUntilTheirRelease() {
+        Link first = new Link(1, HOUR_MS);
+        List<Long> given = times(first.publish(1, false));
+        take(new Setbacks(5, 0, 0));
+        List<Long> heldUp = times(first.publish(2, false));
+        for (int send = 0; send < 2; send++) {
+            Link next = new Link(1, HOUR_MS);
+            assertThat(guessed(Guess.RESEND, next.publish(1, false))).isEqualTo(given);
+            assertThat(guessed(Guess.RESEND, next.act(new Bind(next.last, wish(0b11, nowMs), false))))
+                    .isEqualTo(given);
+            assertThat(guessed(Guess.RESEND, next.publish(2, true))).isEqualTo(heldUp);
+        }
+        Link last = new Link(1, HOUR_MS);
+        last.act(new Release(1, 0));
+        List<Long> own = times(last.publish(1, true));
+        take(new Setbacks(4, 0, 0));
+        take(new Setbacks(5, 0, 0));
+        assertThat(times(new Link(1, HOUR_MS).publish(1, true))).isEqualTo(own).isNotEqualTo(given);
+    }
+
+    @Test
+    void afterALossAFlaggedMessageIsKeptForAsLongAsASessionLasts() {
+        take(new Setbacks(5, 5, 0));
+        assertThat(new Link(1, HOUR_MS).publish(1, false)).isInstanceOf(Stamped.class);
+        idle(23 * HOUR_MS);
+        new Link(2, HOUR_MS);
+        List<Long> given = guessed(Guess.NEW_MESSAGE, new Link(2, HOUR_MS).publish(1, true));
+        assertThat(guessed(Guess.NEW_MESSAGE, new Link(2, HOUR_MS).publish(1, false)))
+                .isEqualTo(given);
+        idle(2 * HOUR_MS);
+        assertThat(new Link(3, HOUR_MS).publish(1, true)).isInstanceOf(Stamped.class);
+    }
+
+    private static List<Long> guessed(Guess expected, Reply reply) {
+        assertThat(((Guessed) reply).guess()).isEqualTo(expected);
+        return times(((Guessed) reply).reply());
+    }
+
+    @Test
+    void anOldLogReplaysWithASessionForEachTokenAndTheyAreThenMerged() {
+        byToken = true;
         Link first = new Link(1, 20_000, 1);
         first.act(new Close(0));
         Link second = new Link(1, 20_000, 2);
         idle(40_000);
         List<Long> given = times(second.publish(1, false));
-        second.act(new Close(0));
-
         Link back = new Link(1, 20_000, 1);
         assertThat(back.opened.resumed()).isTrue();
         assertThat(times(back.publish(1, false))).isEqualTo(given);
         assertThat(first.publish(2, false)).isEqualTo(Status.SUPERSEDED);
+        List<Long> onlyInSecond = times(second.publish(2, false));
+
+        byToken = false;
+        Link merged = new Link(1, 20_000);
+        assertThat(merged.opened.resumed()).isTrue();
+        assertThat(guessed(Guess.RESEND, merged.publish(1, false))).isEqualTo(given);
+        assertThat(guessed(Guess.RESEND, merged.publish(2, true))).isEqualTo(onlyInSecond);
+        assertThat(merged.publish(3, true)).isInstanceOf(Stamped.class);
     }
 
     @Test
-    @ExpectedToFail(value = "no token shuts out another's connection", withExceptions = AssertionError.class)
-    void aMessageThatIsHeldUpPastAChangeOfTokenGetsOneTime() {
+    void aMessageThatTheMergeDisplacesIsKeptIfItComesAgain() {
+        byToken = true;
         Link first = new Link(1, HOUR_MS, 1);
         Link second = new Link(1, HOUR_MS, 2);
-        Reply heldUp = first.publish(1, false);
-        List<Long> resent = times(second.publish(1, true));
+        first.publish(1, false);
+        second.act(new Bind(new Packet(1, 1, 43, false), wish(1, nowMs), false));
 
-        assertThat(Status.SUPERSEDED.equals(heldUp) ? resent : times(heldUp)).isEqualTo(resent);
+        byToken = false;
+        guessed(Guess.NEW_MESSAGE, new Link(1, HOUR_MS).publish(1, true));
     }
 
     @Test
@@ -336,8 +416,8 @@ class SessionMachineTest {
             load.run();
             Link link = new Link(1, HOUR_MS);
             assertThat(link.opened.resumed()).isTrue();
-            assertThat(times(link.publish(1, true))).containsExactly(900_001L);
-            assertThat(link.publish(2, true)).isEqualTo(Status.SETTLED);
+            assertThat(guessed(Guess.RESEND, link.publish(1, true))).containsExactly(900_001L);
+            assertThat(link.publish(2, true)).isEqualTo(new Guessed(Guess.RESEND, Status.SETTLED));
         }
     }
 }

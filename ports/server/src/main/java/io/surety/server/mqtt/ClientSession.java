@@ -12,6 +12,7 @@ import io.surety.api.MqttSessions.Close;
 import io.surety.api.MqttSessions.Connection;
 import io.surety.api.MqttSessions.Export;
 import io.surety.api.MqttSessions.Exported;
+import io.surety.api.MqttSessions.Guessed;
 import io.surety.api.MqttSessions.InSession;
 import io.surety.api.MqttSessions.Open;
 import io.surety.api.MqttSessions.Opened;
@@ -31,12 +32,14 @@ import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,10 +78,8 @@ final class ClientSession {
         connected = Arrival.now(publisher.gateway);
         loop = device.channel.eventLoop();
         long nonce = ThreadLocalRandom.current().nextLong();
-        connection = device.name.tokenHolder().isEmpty()
-                ? new Connection(device.name.digest(), nonce, device.sessionExpiryMs)
-                : new Connection(
-                        device.name.digestWith(device.role), nonce, device.sessionExpiryMs, device.name.digest());
+        long token = device.sessionExpiryMs == 0 && !device.name.equals(device.sessionName) ? device.name.digest() : 0;
+        connection = new Connection(device.sessionName.digest(), nonce, device.sessionExpiryMs, token);
     }
 
     /**
@@ -116,8 +117,9 @@ final class ClientSession {
                         (_, thrown) -> {
                             if (thrown != null && deferring.isDone() && !ended.isDone() && device.isConnected()) {
                                 deferring = CompletableFuture.allOf(
-                                                defer(connection),
-                                                connection.token() == 0 ? done() : defer(underOldName()))
+                                                Stream.concat(Stream.of(connection), underFormerNames().stream())
+                                                        .map(this::defer)
+                                                        .toArray(CompletableFuture<?>[]::new))
                                         .thenRun(() -> ended.complete(Status.DONE));
                             }
                         },
@@ -149,32 +151,34 @@ final class ClientSession {
                 .thenComposeAsync(used -> used && device.isConnected() ? open(!device.cleanStart) : done(), loop);
     }
 
-    /** A session of 0.3.0 lies in another group, from which it is first moved. */
+    /** A session of an earlier release may lie in another group, from which it is first moved. */
     private CompletableFuture<Reply> open(boolean mayResume) {
-        if (connection.token() == 0) {
-            return openByName(mayResume);
+        CompletableFuture<Reply> moved = done();
+        for (Connection former : underFormerNames()) {
+            moved = ifDone(moved, () -> move(former, mayResume));
         }
-        long oldName = connection.token();
-        return publisher
-                .sessions
-                .take(oldName, new Export(oldName), loop)
-                .thenCompose(reply -> reply instanceof Exported old ? adopt(old, mayResume) : openByName(mayResume));
+        return ifDone(moved, () -> openByName(mayResume));
     }
 
     /** The original ends before the copy is used, so a move that was cut short can be made again. */
-    private CompletableFuture<Reply> adopt(Exported old, boolean mayResume) {
-        return take(new Adopt(opening(connection, mayResume), old))
-                .thenCompose(reply -> Status.DONE.equals(reply)
-                        ? publisher
-                                .sessions
-                                .take(connection.token(), new Open(underOldName(), false), loop)
-                                .thenCompose(_ -> openByName(mayResume))
-                        : CompletableFuture.completedFuture(reply));
+    private CompletableFuture<Reply> move(Connection former, boolean mayResume) {
+        return take(former, new Export(former.client()))
+                .thenCompose(reply -> reply instanceof Exported old
+                        ? ifDone(
+                                take(new Adopt(opening(connection, mayResume), old)),
+                                () -> take(former, new Open(former, false)).thenCompose(_ -> done()))
+                        : done());
     }
 
-    /** 0.3.0 named a session after its token. */
-    private Connection underOldName() {
-        return new Connection(connection.token(), connection.nonce(), 0);
+    private static CompletableFuture<Reply> ifDone(
+            CompletableFuture<Reply> first, Supplier<CompletableFuture<Reply>> next) {
+        return first.thenCompose(reply -> Status.DONE.equals(reply) ? next.get() : first);
+    }
+
+    private List<Connection> underFormerNames() {
+        return device.formerNames().stream()
+                .map(name -> new Connection(name.digest(), connection.nonce(), 0))
+                .toList();
     }
 
     private CompletableFuture<Reply> openByName(boolean mayResume) {
@@ -234,7 +238,13 @@ final class ClientSession {
         if (opened == null && ready.isDone()) {
             ready = open(false);
         }
-        return whenReady(() -> act(bind));
+        return whenReady(() -> act(bind)).thenApply(reply -> {
+            if (reply instanceof Guessed guessed) {
+                publication.doubt = MessageDoubt.of(guessed.guess());
+                return guessed.reply();
+            }
+            return reply;
+        });
     }
 
     /** Completes once no resend can save a row that this send had refused. */
@@ -337,7 +347,11 @@ final class ClientSession {
     }
 
     private CompletableFuture<Reply> take(Step step) {
-        return publisher.sessions.take(connection.client(), step, loop);
+        return take(connection, step);
+    }
+
+    private CompletableFuture<Reply> take(Connection inGroupOf, Step step) {
+        return publisher.sessions.take(inGroupOf.client(), step, loop);
     }
 
     private CompletableFuture<Reply> insist(Duration patience, Supplier<CompletableFuture<Reply>> attempt) {

@@ -58,7 +58,13 @@ final class Device {
 
     final Channel channel;
     final String id;
+
+    /** Within its token. */
     final Devices.Name name;
+
+    /** The same for all tokens that may send the same readings. */
+    final Devices.Name sessionName;
+
     final Role role;
     final boolean version5;
     final boolean namedByUs;
@@ -92,11 +98,24 @@ final class Device {
         namedByUs = connect.payload().clientIdentifier().isEmpty();
         id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
         name = new Devices.Name(id, tokenHolder);
+        sessionName = tokenHolder.isEmpty() ? name : nameIn(role == Role.ADMIN ? Role.INGEST : role);
         MqttProperties asked = connect.variableHeader().properties();
         wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
         cleanStart = connect.variableHeader().isCleanSession();
         sessionExpiryMs = version5 || cleanStart ? sessionExpiryMs(asked, 0) : MqttSessions.MAX_EXPIRY_MS;
+    }
+
+    private Devices.Name nameIn(Role scope) {
+        return new Devices.Name(id, scope.name());
+    }
+
+    /** Those of its session in 0.3.0, which had one for each token, and in 0.3.1, which set the admin's apart. */
+    List<Devices.Name> formerNames() {
+        if (sessionName.equals(name)) {
+            return List.of();
+        }
+        return role == Role.ADMIN ? List.of(name, nameIn(role)) : List.of(name);
     }
 
     static long sessionExpiryMs(MqttProperties asked, long absentMs) {

@@ -7,8 +7,10 @@ import io.surety.server.access.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The clients that are connected to this node, and their subscriptions to rejections. Thread-safe. */
@@ -19,33 +21,40 @@ final class Devices {
     private static final int MAX_WATCHERS = 16;
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
-    /** One token must not be enough to take the place of a client that has another, and so cut it off. */
-    record Name(String id, String tokenHolder) {
+    /** A client's id, within a token or a role. It is empty where there are no tokens. */
+    record Name(String id, String scope) {
         long digest() {
-            return Digests.of(id, tokenHolder.getBytes(StandardCharsets.UTF_8));
-        }
-
-        /** The same for all tokens of a role. */
-        long digestWith(Role role) {
-            return new Name(id, role.name()).digest();
+            return Digests.of(id, scope.getBytes(StandardCharsets.UTF_8));
         }
     }
 
     private final Map<Name, Device> byName = new ConcurrentHashMap<>();
     private final Set<Device> watchers = ConcurrentHashMap.newKeySet();
 
+    /** It replaces any client of its id that has its token, and any that holds their session. */
     void add(Device device) {
-        Device earlier = byName.put(device.name, device);
+        if (!device.sessionName.equals(device.name)) {
+            replace(
+                    device.sessionExpiryMs == 0
+                            ? byName.remove(device.sessionName)
+                            : byName.put(device.sessionName, device),
+                    device);
+        }
+        replace(byName.put(device.name, device), device);
+    }
+
+    private static void replace(@Nullable Device earlier, Device device) {
         if (earlier != null) {
             // What it sent at QoS 0 may still be unread, and will not come again.
             earlier.disconnectGently(
                     MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
-            device.earlierStamping = earlier.stamping;
+            device.earlierStamping = CompletableFuture.allOf(device.earlierStamping, earlier.stamping);
         }
     }
 
     void remove(Device device) {
         byName.remove(device.name, device);
+        byName.remove(device.sessionName, device);
         watchers.remove(device);
     }
 

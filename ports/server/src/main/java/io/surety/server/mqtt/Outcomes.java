@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Takes a client's message, alone, to the point where it can be answered. A refusal that the answer cannot carry is kept first.
+ * Takes a client's message, alone, to the point where it can be answered. A refusal that the answer cannot carry is kept first,
+ * and so is a message that may have been counted wrongly.
  *
  * @param ending why the connection will end once the earlier messages are answered, if it will
  */
@@ -43,7 +45,20 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
     /** Fails if the client must send it again. */
     CompletableFuture<Outcome> of(
             Visit visit, MqttQoS qos, MemoryBudget.Lease lease, Parcel.@Nullable Attempt attempt) {
-        return save(visit, lease, attempt).thenCompose(refusals -> keep(visit, qos, refusals));
+        return save(visit, lease, attempt)
+                .thenCompose(refusals -> keep(visit, qos, refusals))
+                .thenCompose(outcome -> keepIfInDoubt(visit, outcome));
+    }
+
+    private CompletableFuture<Outcome> keepIfInDoubt(Visit visit, Outcome outcome) {
+        MessageDoubt doubt = visit.publication().doubt;
+        if (doubt == null || (visit.mayBeSentAgain() && !outcome.mayAcknowledge)) {
+            return CompletableFuture.completedFuture(outcome);
+        }
+        Message message = visit.publication().message;
+        Keeping.Worth worth = visit.mayBeSentAgain() ? Keeping.Worth.READING : Keeping.Worth.LITTLE;
+        return keep(message, Topics.streamNamedBy(message.topic()), doubt.document(), worth)
+                .handle((_, thrown) -> thrown == null ? outcome : new Outcome(outcome.refusals, false, false));
     }
 
     private CompletableFuture<List<Refusal>> save(
@@ -138,7 +153,11 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
     }
 
     private CompletableFuture<Void> keep(Message message, Refusal refusal, Keeping.Worth worth) {
-        byte[] rejection = Json.MAPPER.writeValueAsBytes(refusal.document());
+        return keep(message, refusal.stream(), refusal.document(), worth);
+    }
+
+    private CompletableFuture<Void> keep(Message message, String stream, ObjectNode why, Keeping.Worth worth) {
+        byte[] rejection = Json.MAPPER.writeValueAsBytes(why);
         return port.keeping
                 .keep(
                         new KeptMessage(
@@ -146,7 +165,7 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
                         worth)
                 .whenComplete((_, thrown) -> {
                     if (thrown != null) {
-                        port.refusals.countRequest(refusal.stream(), Failures.explain(thrown));
+                        port.refusals.countRequest(stream, Failures.explain(thrown));
                     }
                 });
     }

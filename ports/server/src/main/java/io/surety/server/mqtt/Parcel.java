@@ -355,6 +355,9 @@ final class Parcel {
             } else if (failure.code().retryable() || failure.code() == ErrorCode.NOT_FOUND) {
                 // Even with overload, the rows for another partition may have been saved.
                 attemptAtLarge = true;
+                if (failure instanceof SentBackException) {
+                    visit.publication().doubt = MessageDoubt.ONCE_FUTURE;
+                }
                 // If the stream has gone, the next look at the topics will say so.
                 retry(Visit.RETRY_MS, this::send, failure);
             } else {

@@ -25,6 +25,10 @@ final class Publication {
     /** Why an earlier send of it was kept, or else empty. */
     String keptFor = "";
 
+    /** Why it must be kept even if nothing in it is refused. */
+    @Nullable
+    MessageDoubt doubt;
+
     final TimeTried tried = new TimeTried();
 
     private final long earliestMs;
