@@ -30,3 +30,17 @@ Sixty devices of all three kinds sent about every 10 s, at QoS 1 and 2, to three
 | direct, a node silent, left after 40 s | 10 s | 29 of 555 |
 
 **Cost.** The examples' results come 10 s later. A device whose keep-alive cannot be shortened needs a longer `lateness`, or the bridge.
+
+## Debian 12's Mosquitto replays through a shared subscription
+
+With 2.0.11, ten retained readings counted 70 times again. Mosquitto stopped sending retained messages to a shared subscription in 2.0.13.
+
+| option | why not |
+| --- | --- |
+| A setting that stops the replay | We found none. In 2.0.11's source, a bridge queues the retained messages of every outgoing topic at each connection. MQTT 5 changed nothing: 3 copies for 1 over two reconnections, as with 3.1.1. |
+| Have the node drop replays | A replay has the flags and QoS of a live retained message. |
+| A first bridge from the broker to itself, which drops the flag | Not tried. It would replay at each start of a broker with persistence. |
+| Retained markers before and after the replay | A protocol of our own, with replicated state, for one old broker. |
+| **Have such a broker refuse the example** | Chosen. |
+
+The same release first accepted `max_keepalive 0`, so the example begins with that line. 2.0.11 exits with `Invalid max_keepalive value (0)` and the line's number, where a comment says why, and when the line can go. 2.0.20 starts, and sends each retained message once.
