@@ -1,5 +1,6 @@
 package io.surety.cli.ingest;
 
+import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.Chunk;
@@ -55,6 +56,10 @@ public final class TableStamp implements AutoCloseable {
                 newestMs = Math.max(newestMs, beganMs + leadMs);
             }
             timesMs[row] = beganMs + leadMs;
+            if (leadMs > 0) {
+                // So that it undoes no change that is made before its time, even if this load is killed.
+                rows.setRank(row, Rank.ofLoad(beganMs));
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.surety.cli.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Manifest;
@@ -88,6 +89,25 @@ class TableStampTest {
         ReadingBatch rows = undated(homes);
         stamp.dateFileRows(rows);
         return Arrays.copyOf(rows.longs(0), homes.length);
+    }
+
+    /** A row's own time may be a plan, even if it is the same. */
+    @Test
+    void onlyRowsThatALoadDatesAheadRankByWhenItBegan() throws InterruptedException {
+        clockMs.set(2000);
+        TableStamp stamp = stamp(30_000);
+        for (int chunk = 0; chunk < 2; chunk++) {
+            ReadingBatch rows = undated(1, 2);
+            rows.longs(0)[0] = 32_000;
+            stamp.dateFileRows(rows);
+            assertThat(rows.longs(0)).containsExactly(32_000, 32_000);
+            assertThat(rows.rankOf(0)).isNull();
+            assertThat(rows.rankOf(1)).isEqualTo(Rank.ofLoad(2000));
+            clockMs.addAndGet(1000);
+        }
+        ReadingBatch small = undated(1);
+        stamp(0).dateFileRows(small);
+        assertThat(small.hasRanks()).isFalse();
     }
 
     @Test
