@@ -66,6 +66,16 @@
       <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-ingest</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-platform-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- deploy/release takes the plugin's folder from here. -->

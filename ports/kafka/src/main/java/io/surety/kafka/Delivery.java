@@ -1,6 +1,7 @@
 package io.surety.kafka;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -247,6 +248,7 @@ final class Delivery {
         try {
             Conversion conversion = new Conversion(records.get(index), form);
             RecordText text = conversion.text();
+            Rank rank = readings.schema().ofTable() ? offsets.rankOf(records.get(index), text == null) : null;
             if (text == null) {
                 if (!readings.schema().ofTable()) {
                     // A tombstone means nothing to a stream.
@@ -275,6 +277,7 @@ final class Delivery {
                 recordOf[readings.size()] = index;
                 rowOf[readings.size()] = chunk.rowOfReading()[reading];
                 readings.addRow(chunk.readings(), reading);
+                readings.setRank(readings.size() - 1, rank);
             }
         } catch (SuretyException | IOException e) {
             refuse(index, "invalid: " + e.getMessage());

@@ -1,5 +1,6 @@
 package io.surety.kafka;
 
+import io.surety.protocol.Rank;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ final class Offsets {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final @Nullable Consumer<?, ?> consumer;
+    private final TopicIds topicIds;
     private final Map<TopicPartition, Long> finished = new HashMap<>();
     private final Map<TopicPartition, NavigableSet<Long>> noted = new HashMap<>();
 
@@ -50,6 +52,7 @@ final class Offsets {
                             + " that was paused can put offsets back, so that readings count in spite of their dead letters.");
         }
         this.consumer = consumer;
+        topicIds = new TopicIds(consumer);
     }
 
     /**
@@ -82,6 +85,11 @@ final class Offsets {
             // Connect would otherwise commit this offset again, without its note.
             finished.put(partition, committed.offset());
         }
+    }
+
+    /** A record's place in its partition, by which a table orders a key's tombstones and rows. */
+    Rank rankOf(SinkRecord record, boolean tombstone) {
+        return Rank.ofRecord(topicIds.sourceOf(Delivery.partitionOf(record)), record.originalKafkaOffset(), tombstone);
     }
 
     boolean keepsNotes() {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.TextReader;
 import java.time.Duration;
@@ -25,7 +24,7 @@ final class Sink implements Sender {
     final List<String> saved = new ArrayList<>();
 
     final List<String> letters = new ArrayList<>();
-    Function<String, Verdict> judge = _ -> Verdict.SAVED;
+    Function<ReadingBatch, Verdicts> cluster = batch -> Verdicts.allSaved(batch.size());
     private final StreamSchema schema;
     private final RecordText.Form form;
     private final Offsets offsets = new Offsets(null);
@@ -72,16 +71,11 @@ final class Sink implements Sender {
 
     @Override
     public CompletableFuture<Verdicts> send(ReadingBatch batch) {
-        Verdicts.Builder verdicts = new Verdicts.Builder();
         for (int row = 0; row < batch.size(); row++) {
             saved.add(batch.strings(1)[row] + "@" + batch.longs(0)[row] + "="
                     + (schema.ofTable() && batch.deletesKey(row) ? "deleted" : batch.longs(2)[row]));
-            Verdict verdict = judge.apply(saved.getLast());
-            if (verdict != Verdict.SAVED) {
-                verdicts.add(row, verdict, "");
-            }
         }
-        return CompletableFuture.completedFuture(verdicts.build(batch.size()));
+        return CompletableFuture.completedFuture(cluster.apply(batch));
     }
 
     @Override

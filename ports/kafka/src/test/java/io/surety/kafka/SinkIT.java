@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -253,7 +252,6 @@ class SinkIT {
 
     /** Home 1's row is dated after its tombstone, and home 2's before. */
     @Test
-    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void aTombstoneAndItsRowsKeepTheirOrder() throws Exception {
         declareTable("ordered");
         change("ordered", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
@@ -267,7 +265,6 @@ class SinkIT {
     }
 
     @Test
-    @ExpectedToFail(value = "a tombstone has Kafka's time, and a row its own", withExceptions = AssertionError.class)
     void aTombstoneAndItsRowsKeepTheirOrderThroughARestart() throws Exception {
         declareTable("moved");
         change("moved", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 100);
@@ -279,6 +276,35 @@ class SinkIT {
         change("moved", 2, "{\"since\": 1800000000, \"home\": 2, \"fuse\": 16}", 400);
 
         assertThat(totalOnceCommitted("moved", 4)).isEqualTo("[[2,0,16]]");
+    }
+
+    /** The old topic's tombstone has the higher offset and the earlier time. */
+    @Test
+    void aTopicThatIsMadeAgainHasAnOrderOfItsOwn() throws Exception {
+        Map<String, String> textKeys = Map.of("key.converter", "org.apache.kafka.connect.storage.StringConverter");
+        declareTable("remade");
+        change("remade", 2, null, 100);
+        change("remade", 1, null, 200);
+        connect("remade", textKeys);
+        deployment.await("the first commit", () -> committed("remade") == 2);
+        deployment.await(
+                "a stop",
+                () -> deployment.rest("DELETE", "/connectors/remade", null).statusCode() < 300);
+        deployment.await(
+                "the task's end",
+                () -> admin.describeConsumerGroups(List.of("connect-remade"))
+                        .all()
+                        .get()
+                        .get("connect-remade")
+                        .members()
+                        .isEmpty());
+        admin.deleteTopics(List.of("remade")).all().get();
+        deployment.await("the offset's end", () -> committed("remade") == 0);
+        createTopic("remade");
+        change("remade", 1, "{\"since\": 1800000000.5, \"home\": 1, \"fuse\": 10}", 500);
+        connect("remade", textKeys);
+
+        assertThat(totalOnceCommitted("remade", 1)).isEqualTo("[[1,0,10]]");
     }
 
     @Test
