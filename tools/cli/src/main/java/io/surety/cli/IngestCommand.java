@@ -6,6 +6,7 @@ import io.surety.cli.ingest.Destination;
 import io.surety.cli.ingest.Inputs;
 import io.surety.cli.ingest.LiveGzip;
 import io.surety.cli.ingest.Load;
+import io.surety.cli.ingest.Relay;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
@@ -13,6 +14,7 @@ import io.surety.cli.ingest.TableClock;
 import io.surety.cli.ingest.TableStamp;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
+import io.surety.client.Progress;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.ErrorCode;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +89,14 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     Integer maxGapDays;
 
+    @Option(
+            names = "--sender",
+            paramLabel = "ID",
+            description =
+                    "Declare progress under this id, so that a stream with 'outage' holds seconds for these rows.")
+    @Nullable
+    String sender;
+
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
@@ -107,6 +118,7 @@ final class IngestCommand implements Callable<Integer> {
             boolean wallClock = status.streams().stream()
                     .anyMatch(each -> each.name().equals(stream) && each.clock().equals("wall"));
             try (report;
+                    Progress progress = enrol(api, wallClock);
                     Inputs inputs = inputs(sources, writer.schema(), wallClock);
                     TableStamp stamp = writer.schema().ofTable() && !replay
                             ? new TableStamp(
@@ -116,8 +128,18 @@ final class IngestCommand implements Callable<Integer> {
                     Load load = replay
                             ? new Replay(writer.schema(), destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
+                boolean piped = inputs.isLive(sources.getLast());
+                if (progress != null && piped) {
+                    inputs.follow(sources.getLast(), new Relay(writer.schema(), InstantSource.system(), time -> {
+                        // A send that fails ends the load.
+                        var _ = progress.sentBefore(time, writer);
+                    }));
+                }
                 readAll(sources, inputs, load, writer.schema(), wallClock, stamp);
                 load.finish();
+                if (progress != null) {
+                    conclude(progress, writer, piped);
+                }
             } catch (SuretyException e) {
                 if (replay && keepOpen && e.code() == ErrorCode.OVERLOADED) {
                     System.err.println(
@@ -135,6 +157,24 @@ final class IngestCommand implements Callable<Integer> {
                         + " To count it, load it with the rest into a new stream.");
             }
             return report.refused() > 0 ? SOME_REFUSED : 0;
+        }
+    }
+
+    private @Nullable Progress enrol(ClusterApi api, boolean wallClock) throws InterruptedException {
+        if (sender != null && !wallClock) {
+            throw new IllegalArgumentException("--sender needs a wall clock, since a manual one holds nothing");
+        }
+        return sender == null ? null : Progress.enrol(api.withPatience(PATIENCE), stream, sender);
+    }
+
+    /** A pipe also ends when its writer crashes, which may then come back with a backlog. */
+    private void conclude(Progress progress, StreamWriter writer, boolean piped) throws InterruptedException {
+        if (piped) {
+            System.err.println("The sender " + sender + " stays enrolled, so results may wait for it."
+                    + " If it is done, send DELETE /v1/streams/" + stream + "/senders/ID.");
+        } else {
+            writer.flush();
+            progress.leave();
         }
     }
 

@@ -31,6 +31,7 @@ public final class Inputs implements Closeable {
 
     private final Map<Source, Copy> copies = new HashMap<>();
     private final Map<Source, Long> checkedBytes = new HashMap<>();
+    private final Map<Source, Relay> relays = new HashMap<>();
     private final Path scratch;
     private final LiveGzip.Overdue overdue;
 
@@ -52,6 +53,11 @@ public final class Inputs implements Closeable {
         }
     }
 
+    /** Has a live source tell its progress. */
+    public void follow(Source source, Relay relay) {
+        relays.put(source, relay);
+    }
+
     public boolean isLive(Source source) {
         return source.live() && !copies.containsKey(source);
     }
@@ -61,29 +67,49 @@ public final class Inputs implements Closeable {
             throws IOException, InterruptedException {
         var _ = check(source);
         boolean live = isLive(source);
-        try (Pipe pipe = live ? new Pipe(LiveGzip.textOf(source.openRaw(), scratch, overdue)) : null;
+        Relay relay = relays.get(source);
+        try (Pipe pipe = live ? new Pipe(textOfPipe(source, relay)) : null;
                 InputStream in = pipe != null ? pipe : open(source)) {
             if (stamp != null) {
                 texts.takeUndated();
             }
             TextReader reader = texts.open(file, in);
             if (pipe != null) {
-                pipe.idler = load::idle;
+                pipe.idler = () -> {
+                    if (relay != null) {
+                        relay.noteEmpty();
+                    }
+                    return load.idle();
+                };
                 pipe.passOn = () -> {
                     Chunk finished = reader.takeFinished();
                     if (finished.rows() > 0) {
-                        load.add(file, dated(finished, stamp, true));
+                        add(load, file, dated(finished, stamp, true), relay);
                     }
                 };
             }
             int rows = live && stamp != null ? TableStamp.PIPED_ROWS : CHUNK_ROWS;
             for (Chunk chunk = reader.read(rows); chunk.rows() > 0; chunk = reader.read(rows)) {
-                load.add(file, dated(chunk, stamp, live));
+                add(load, file, dated(chunk, stamp, live), relay);
             }
         } catch (SuretyException e) {
             throw new SuretyException(e.code(), source.name() + ": " + e.detail());
         } catch (IOException e) {
             throw source.named(e);
+        }
+    }
+
+    private InputStream textOfPipe(Source source, @Nullable Relay relay) throws IOException {
+        return relay == null
+                ? LiveGzip.textOf(source.openRaw(), scratch, overdue)
+                : relay.textOf(source.openUnbuffered());
+    }
+
+    private static void add(Load load, int file, Chunk chunk, @Nullable Relay relay)
+            throws IOException, InterruptedException {
+        load.add(file, chunk);
+        if (relay != null) {
+            relay.noteSent(chunk.readings());
         }
     }
 

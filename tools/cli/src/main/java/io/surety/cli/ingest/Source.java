@@ -106,6 +106,10 @@ public record Source(String path) {
         return isStandardInput() ? System.in : new FileInputStream(path);
     }
 
+    InputStream openUnbuffered() throws IOException {
+        return isStandardInput() ? new FileInputStream(FileDescriptor.in) : new FileInputStream(path);
+    }
+
     /** Null unless it is standard input, and that is a file. They share one position, and close together. */
     @Nullable
     FileChannel redirectedFile() {

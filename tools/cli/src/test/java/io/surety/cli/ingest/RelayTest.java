@@ -1,0 +1,124 @@
+package io.surety.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RelayTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("id", ColumnType.BIGINT)),
+            0,
+            List.of(1),
+            -1,
+            1000,
+            null,
+            4000,
+            10_000,
+            600_000);
+
+    private final BlockingQueue<Long> told = new LinkedBlockingQueue<>();
+    private volatile long nowSecond = 100;
+    private final Relay relay =
+            new Relay(SCHEMA, () -> Instant.ofEpochSecond(nowSecond), time -> told.add(time.getEpochSecond()));
+
+    private void sendRowOf(long second) {
+        ReadingBatch rows = new ReadingBatch(SCHEMA, 1);
+        rows.longs(0)[rows.addRow()] = second * 1000;
+        relay.noteSent(rows);
+    }
+
+    @Test
+    void anEmptyMomentDeclaresNeitherPastTheLastRowNorPastTheClock() {
+        relay.noteEmpty();
+        sendRowOf(50);
+        assertThat(told).isEmpty();
+        relay.noteEmpty();
+        relay.noteEmpty();
+        sendRowOf(500);
+        relay.noteEmpty();
+        assertThat(told).containsExactly(48L, 98L);
+    }
+
+    @Test
+    void aQuietPipeFollowsTheClockUnlessItHasBytesThatItsReaderHasYetToSee() throws Exception {
+        Stalled pipe = new Stalled();
+        CompletableFuture<InputStream> text = new CompletableFuture<>();
+        Thread.ofVirtual().start(() -> {
+            try {
+                text.complete(relay.textOf(pipe));
+            } catch (IOException e) {
+                text.completeExceptionally(e);
+            }
+        });
+        pipe.reading.acquire();
+        nowSecond = 110;
+        assertThat(told.take()).isEqualTo(108);
+
+        pipe.bytes = 20;
+        pipe.awaitLooks();
+        nowSecond = 120;
+        pipe.awaitLooks();
+        assertThat(told).isEmpty();
+        pipe.woken.complete(null);
+        text.get().close();
+        assertThat(pipe.firstLength).as("a wait takes no whole row").isOne();
+    }
+
+    @Test
+    void aGzippedPipeIsRefused() {
+        assertThatIOException()
+                .isThrownBy(() -> relay.textOf(new ByteArrayInputStream(new byte[] {0x1f, (byte) 0x8b, 8, 0})))
+                .withMessageContaining("gzip -dc");
+    }
+
+    /** A pipe whose reader is slow to wake. */
+    private static final class Stalled extends ByteArrayInputStream {
+        final Semaphore reading = new Semaphore(0);
+        final Semaphore looks = new Semaphore(0);
+        final CompletableFuture<Void> woken = new CompletableFuture<>();
+        volatile int bytes;
+        volatile int firstLength;
+
+        Stalled() {
+            super("ts,id\n".getBytes(UTF_8));
+        }
+
+        void awaitLooks() throws InterruptedException {
+            looks.drainPermits();
+            looks.acquire(2);
+        }
+
+        @Override
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+        public int available() {
+            looks.release();
+            return woken.isDone() ? super.available() : bytes;
+        }
+
+        @Override
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+        public int read(byte[] into, int offset, int length) {
+            firstLength = firstLength == 0 ? length : firstLength;
+            reading.release();
+            woken.join();
+            return super.read(into, offset, length);
+        }
+    }
+}
