@@ -5,6 +5,7 @@ streams:
     time: ts
     key: [feeder]
     lateness: 5s
+    outage: {below: 0.95, lateness: 15m}  # As for the readings. Or after a stop, only those would be caught up.
 
 tables:
   homes:

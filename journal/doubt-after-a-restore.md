@@ -1,4 +1,4 @@
-# After a restore, a join goes on without its table's lost changes (open)
+# After a restore, a join goes on without its table's lost changes
 
 **Found by** a reading of [the table in doubt](table-in-doubt.md).
 
@@ -17,7 +17,7 @@
 
 **Two histories.** The table changes after the backup, or it does not. The backup has the same bytes, and the old cluster is gone. The first needs a lasting `gap`, and 0.3.0 promises the second that it ends. So `gap` cannot serve both. A new field in the label could. It would have to reach CSV, the SQL port, Kafka, webhooks and the dashboard, and was not built. Until then the manual says to send a table's changes again.
 
-**Test.** `RestoredGraphTest.aJoinKeepsItsGapWhileItsTableLacksAChange` is marked.
+**Test.** It stayed marked until [that field was built](labelling-doubts.md).
 
 ## A doubt can return after `confirm`
 

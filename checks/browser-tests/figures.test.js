@@ -84,6 +84,16 @@ test("a result that lacks what a restore gave up says so", async () => {
   await see("#history figcaption", "most (exact, with a gap)");
 });
 
+test("a result in doubt says why", async () => {
+  const doubts = JSON.stringify([{ cause: "restored_table", source: "homes", from: START, to: START + 3 }]);
+  await rewrite(/\/v1\/tasks\/fleet\//, (results) => results.replaceAll('"quality":{', `"quality":{"doubts":${doubts},`));
+  await rewrite("**/v1/status?", (status) => status.replaceAll('"with_doubts":0', '"with_doubts":1'));
+  await page.goto(`${cluster.url}/#task=fleet`);
+  await see("#top", "in doubt (restored table: homes) from 14 Nov 2023, 23:13:20 to 14 Nov 2023, 23:13:23");
+  await see("#history figcaption", "most (exact, in doubt)");
+  await rowOf("fleet").filter({ hasText: "in doubt" }).waitFor();
+});
+
 test("a timestamp in a row is a time, in the reader's zone", async () => {
   await page.goto(`${cluster.url}/#task=homes`);
   await see("#top", "3 of 3 rows");

@@ -43,6 +43,7 @@ CHECKS: list[Check] = [
     labels.rank_error_within_label,
     labels.label_within_contract,
     labels.delay_is_labelled,
+    labels.doubts_tell_of_stops,
     labels.rows_withheld_never_guessed,
     labels.withheld_keys_are_named,
     availability.cut_off_node_stops,

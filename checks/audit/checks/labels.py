@@ -7,6 +7,10 @@ from decimal import Decimal
 
 from audit.checks.evidence import Evidence
 from audit.job import HOMES
+from audit.record import Fault
+
+STOPS_OF_ALL = ("kill_all", "power_loss_all", "long_outage", "upgrade_all")
+LEAVE_A_MAJORITY_RUNNING = ("kill", "power_loss", "empty_disk", "old_disk", "packet_loss", "pause", "pause_all", "cut")
 
 
 def rank_error_within_label(evidence: Evidence) -> Iterator[str]:
@@ -48,6 +52,20 @@ def delay_is_labelled(evidence: Evidence) -> Iterator[str]:
             yield f"{result} was decided at {decided}, under the label {result.quality}"
         if not result.slide - evidence.clock_error_s <= decided <= result.received + evidence.clock_error_s:
             yield f"{result} was received at {result.received:.3f}, and claims to be decided at {decided}"
+
+
+def doubts_tell_of_stops(evidence: Evidence) -> Iterator[str]:
+    """A window that overlaps a stop of all nodes says so, and no result has a doubt while a majority has always run."""
+    faults = evidence.all(Fault)
+    stopped = {int(fault.end) + 1 for fault in faults if fault.kind in STOPS_OF_ALL}
+    grave = [fault.start for fault in faults if fault.kind not in LEAVE_A_MAJORITY_RUNNING]
+    for result in evidence.checked_results:
+        doubts = result.quality.get("doubts", [])
+        stops = [doubt for doubt in doubts if doubt["cause"] == "stop" and doubt["source"] == evidence.stream]
+        if result.slide in stopped and not any(stop["from"] < result.slide <= stop["to"] for stop in stops):
+            yield f"{result} does not tell of the stop: {result.quality}"
+        if doubts and not any(start < result.received for start in grave):
+            yield f"{result} has a needless doubt: {result.quality}"
 
 
 def rows_withheld_never_guessed(evidence: Evidence) -> Iterator[str]:

@@ -18,8 +18,8 @@ def differences(url: str, task: str, results: list[Result]) -> Iterator[str]:
     columns = [column for column in results[0]["columns"] if column != "window_end"]
     ends = [f"to_timestamp({results[place]['window_end']})" for place in (0, -1)]
     sql = (
-        f"SELECT {', '.join(columns)}, extract(epoch FROM window_end)::bigint, quality_level, quality_gap"
-        f" FROM {task} WHERE window_end BETWEEN {' AND '.join(ends)}"
+        f"SELECT {', '.join(columns)}, extract(epoch FROM window_end)::bigint, quality_level, quality_gap,"
+        f" quality_doubts FROM {task} WHERE window_end BETWEEN {' AND '.join(ends)}"
     )
     wanted = [_as_text(result, row, columns) for result in results for row in result["rows"]]
     if wanted and random.random() < 0.5 and (value := random.choice(wanted)[0]):
@@ -33,8 +33,9 @@ def differences(url: str, task: str, results: list[Result]) -> Iterator[str]:
 
 def _as_text(result: Result, row: list[object], columns: list[str]) -> tuple[str, ...]:
     label = result["quality"]
-    gap = json.dumps(label["gap"], separators=(",", ":")) if "gap" in label else None
-    values = [*(row[result["columns"].index(column)] for column in columns), result["window_end"], label["level"], gap]
+    lacks = [json.dumps(label[name], separators=(",", ":")) if name in label else None for name in ("gap", "doubts")]
+    cells = [row[result["columns"].index(column)] for column in columns]
+    values = [*cells, result["window_end"], label["level"], *lacks]
     return tuple("" if value is None else str(value) for value in values)
 
 

@@ -20,6 +20,7 @@ CASES = {
     "plans": (plans.wrong_plans, "-Xmx512m"),
     "readers": (plans.rows_passed_on, "-Xmx512m"),
     "windows": (plans.wrong_plan_in_windows, "-Xmx512m"),
+    "doubts": (plans.unprovable_rows, "-Xmx512m"),
     "index": (plans.shared_index, "-Xmx512m"),
 }
 

@@ -103,6 +103,33 @@ def wrong_plan_in_windows(user: User) -> None:
         expect(f"the gaps of {name}", gaps, list(range(71, last + 1)))
 
 
+def unprovable_rows(user: User) -> None:
+    """A partial sum may have wrapped, or an index been that of a deleted task. Neither leaves a trace."""
+
+    def over(source: str, time: str = "window_time") -> str:
+        return f"HOP(TABLE {source}, DESCRIPTOR({time}), INTERVAL '1' SECOND, INTERVAL '10' SECOND)"
+
+    user.declare(columns=COLUMNS | {"plug": "VARCHAR"})
+    user.add(
+        shuffled=f"SELECT plug, SUM(load) AS n FROM {over('readings', 'ts')} GROUP BY window_end, plug",
+        local=f"SELECT home, SUM(load) AS n FROM {over('readings', 'ts')} GROUP BY window_end, home",
+        filtered=_outliers("'kitchen', 'loft'"),
+    )
+    user.add(of_filtered=f"SELECT home, COUNT(*) AS n FROM {over('filtered')} GROUP BY window_end, home")
+    user.start_clock()
+    user.save([(0, 1, "hall", 1), (19_000, 1, "loft", 5)])
+    user.seal(20)
+    user.expect_result("shuffled", 20, [["loft", 5]])
+    user.expect_result("of_filtered", 20, [[1, 1]])
+
+    user.upgrade()
+    user.seal(50)
+    # The clock was `lateness` past the seal, and a partial sum may be of any second up to the clock.
+    for name, last in {"shuffled": 35, "of_filtered": 29, "local": 20, "filtered": 20}.items():
+        doubtful = [end for end in range(20, 51) if user.doubts(name, end) == ["miscounted"]]
+        expect(f"the doubts of {name}", doubtful, list(range(21, last + 1)))
+
+
 def shared_index(user: User) -> None:
     """Two filters print alike, so the second task is given the first one's index."""
     draw = random.Random(1)

@@ -50,6 +50,9 @@ class User:
     def has_gap(self, task: str, second: int) -> bool:
         return "gap" in self._line(task, second)["quality"]
 
+    def doubts(self, task: str, second: int) -> list[str]:
+        return [doubt["cause"] for doubt in self._line(task, second)["quality"].get("doubts", [])]
+
     def upgrade(self) -> None:
         expect("all serve after the upgrade", self.cluster.restart(range(3), self.new_launcher), True)
 

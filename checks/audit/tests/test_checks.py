@@ -11,6 +11,7 @@ from audit.record import (
     Decision,
     Event,
     Exit,
+    Fault,
     Generated,
     OldDisk,
     Placement,
@@ -105,6 +106,13 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     "delay_is_labelled": {
         "silently delayed": [subscription("median_early", decided_at=SLIDE + 1.001)],
         "by a wrong clock": [subscription("outliers", decided_at=SLIDE - 3600)],
+    },
+    "doubts_tell_of_stops": {
+        "a silent stop": [Fault(T - 5, T + 0.5, "kill_all", "")],
+        "a needless doubt": [
+            Fault(T - 5, T + 0.5, "kill", ""),
+            subscription("outliers", {"doubts": [{"cause": "stop", "source": "readings", "from": T, "to": T + 9}]}),
+        ],
     },
     "rows_withheld_never_guessed": {
         "guessed": [subscription("outliers_lenient", WITHHELD, rows=[[1, 0, 1]])],

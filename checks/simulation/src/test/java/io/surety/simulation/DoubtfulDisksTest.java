@@ -14,15 +14,6 @@ class DoubtfulDisksTest extends Restoring {
     }
 
     @Test
-    @ExpectedToFail(value = "it is a restart in every byte", withExceptions = AssertionError.class)
-    void allDisksGoingBackTogetherIsNoticed() {
-        restoreAll(backUpAndRunOn());
-        cluster.simulation().runFor(20_000);
-
-        assertThat(allReasons()).isNotEmpty();
-    }
-
-    @Test
     @ExpectedToFail(value = "its disk may be an old copy", withExceptions = AssertionError.class)
     void aNodeThatCrashesBesideADeadOneServesAgain() {
         stop(0, 2);

@@ -3,6 +3,7 @@ package io.surety.simulation;
 import io.surety.api.Gateway;
 import io.surety.api.ResultQuery;
 import io.surety.backup.Salvage;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -40,6 +41,12 @@ final class Grid {
               feeders: {columns: {ts: TIMESTAMP, feeder: VARCHAR, region: VARCHAR}, key: [feeder], TERMS}
             """;
 
+    enum Return {
+        SAME_DISKS,
+        COPIES,
+        DECLARED_COPIES
+    }
+
     final Simulation simulation;
     final Map<String, List<Map<String, Object>>> streams =
             new HashMap<>(Map.of("readings", new ArrayList<>(), "meters", new ArrayList<>()));
@@ -49,6 +56,9 @@ final class Grid {
 
     /** Whether each plug reports exactly once in every second. */
     boolean steady;
+    /** Whether the tables take no random changes. */
+    boolean tablesRest;
+
     /** As they do once, when the control log goes back. */
     boolean nodesMayExit;
 
@@ -101,6 +111,12 @@ final class Grid {
                         .mapToObj(feeder -> Map.<String, Object>of(
                                 "ts", time.getAsLong(), "feeder", "f" + feeder, "a", random.nextLong(900)))
                         .toList());
+        if (!tablesRest) {
+            changeTables(time);
+        }
+    }
+
+    private void changeTables(LongSupplier time) {
         send(
                 "homes",
                 Stream.generate(() -> change(
@@ -178,6 +194,27 @@ final class Grid {
         cluster.awaitServing();
     }
 
+    /** Kills every node, and starts them all after a while, on their disks as they are or as they were that long before. */
+    void stopAll(int seconds, Return how) {
+        List<SimulatedMachine> machines =
+                IntStream.range(0, cluster.size()).mapToObj(cluster::machine).toList();
+        List<SimulatedDisk.Copy> copies =
+                machines.stream().map(machine -> machine.disk().copy()).toList();
+        run(how == Return.SAME_DISKS ? 0 : seconds);
+        machines.forEach(SimulatedMachine::kill);
+        run(how == Return.SAME_DISKS ? seconds : 0);
+        for (int node = 0; node < machines.size(); node++) {
+            if (how != Return.SAME_DISKS) {
+                machines.get(node).disk().restore(copies.get(node));
+            }
+            if (how == Return.DECLARED_COPIES) {
+                machines.get(node).disk().breakSeal();
+            }
+            cluster.restart(node);
+        }
+        cluster.awaitServing();
+    }
+
     /** Backs the cluster up, and after a while replaces it by three nodes that are restored from that. */
     void restore(int afterSeconds) {
         BackupMachine operator = new BackupMachine(simulation);
@@ -242,6 +279,11 @@ final class Grid {
         return cluster.machine(node).isUp() ? node : contact();
     }
 
+    private boolean isStopped() {
+        return IntStream.range(0, cluster.size())
+                .noneMatch(node -> cluster.machine(node).isUp());
+    }
+
     /** Some values are null, and now and then all. */
     private Map<String, Object> change(long timeMs, String keyColumn, Object key, Map<String, Object> values) {
         Map<String, Object> row = new TreeMap<>(values);
@@ -253,6 +295,10 @@ final class Grid {
     /** Tries one node after another until each row has a verdict. */
     void send(String name, List<Map<String, Object>> rows) {
         if (rows.isEmpty()) {
+            return;
+        }
+        if (isStopped()) {
+            simulation.schedule(700, () -> send(name, rows));
             return;
         }
         Set<Map<String, Object>> unanswered = new LinkedHashSet<>(rows);

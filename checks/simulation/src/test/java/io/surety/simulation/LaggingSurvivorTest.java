@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** One node is stopped for a while, two others are then lost, and the manual's steps are followed. Labels are held against rows. */
@@ -185,8 +184,7 @@ class LaggingSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the control nodes store what was decided", withExceptions = AssertionError.class)
-    void aResultThatOnlyTheLostControlNodesHadKeepsItsLabel() {
+    void aResultThatOnlyTheLostControlNodesHadSaysThatItIsDecidedAgain() {
         runLive();
         grid.cluster.machine(2).kill();
         grid.run(15);
@@ -195,7 +193,22 @@ class LaggingSurvivorTest {
 
         TwoLostNodes.loseAndRecover(grid, 2, 0, 1);
 
-        assertThat(grid.results("early", end, end).getFirst().get("quality")).isEqualTo(published.get("quality"));
+        assertThat(Results.doubtsOf(published)).isEmpty();
+        grid.run(10);
+        for (String task : List.of("early", "copy", "total")) {
+            assertThat(grid.results(task, end, end)
+                            .getFirst()
+                            .at("/quality/doubts")
+                            .values())
+                    .as(task)
+                    .anyMatch(doubt -> doubt.get("cause").asString().equals("decided_again")
+                            && doubt.get("from").asLong() < end
+                            && end <= doubt.get("to").asLong());
+            assertThat(Results.doubtsOf(grid.results(task, end - 20, end - 20).getFirst()))
+                    .isEmpty();
+            assertThat(Results.doubtsOf(grid.results(task, now() - 8, now() - 8).getFirst()))
+                    .doesNotContain("decided_again");
+        }
     }
 
     private void runLive() {

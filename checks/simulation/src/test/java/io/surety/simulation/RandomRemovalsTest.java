@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Random joins and readers lose two machines beside a third that may lag, some after a restore or a split. Each result is
- * held against a brute force, unless it has a gap. Set surety.removals to FIRST-LAST for other seeds.
+ * Random joins and readers lose two machines beside a third that may lag, some after a restore or a split. Others are
+ * restored, or go back to copies. Each result is held against a brute force, unless it has a gap or a doubt. Set surety.removals to FIRST-LAST for other seeds.
  */
 class RandomRemovalsTest {
     /** Longer than any chain of the drawn windows. */
@@ -71,18 +71,67 @@ class RandomRemovalsTest {
 
         for (var task : graph.tasks.entrySet()) {
             List<JsonNode> results = grid.results(task.getKey(), from, healedAt + 6);
-            assertThat(hasGap(results.getLast())).as("%s", results.getLast()).isFalse();
+            assertThat(isLabelled(results.getLast()))
+                    .as("%s", results.getLast())
+                    .isFalse();
             for (JsonNode result : results) {
-                long end = result.get("window_end").asLong();
                 if (!hasGap(result)) {
-                    assertThat(Grid.rowsOf(result))
-                            .as(
-                                    "seed %d, removal at %d: %s: %s",
-                                    seed, removedAt, result, task.getValue().sql())
-                            .containsExactlyInAnyOrderElementsOf(task.getValue().at(end));
+                    assertIsTrue(result, task.getValue(), "seed " + seed + ", removal at " + removedAt);
                 }
             }
         }
+    }
+
+    /** Tables stay as they came back for longer than any window. Only an undeclared return does not tell that they may lack changes. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsOrHasADoubtAfterGoingBack(long seed) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        Grid grid = new Grid(seed, 3);
+        RandomGraph graph = new RandomGraph(grid, seed);
+        grid.declare("partitions: 2, ahead: 2s");
+        IntStream.range(0, 3).forEach(_ -> grid.apply(graph.addTask()));
+        grid.goLive();
+        grid.run(10);
+        long from = now(grid);
+        grid.upset(random.nextInt(3), random.nextInt(4), random.nextInt(4));
+        grid.run(8);
+        long calmThrough = now(grid) - 8;
+
+        int seconds = 1 + random.nextInt(12);
+        grid.tablesRest = seed % 3 == 0;
+        grid.run(2);
+        switch (Math.floorMod(seed, 3)) {
+            case 0 -> grid.stopAll(seconds, Grid.Return.COPIES);
+            case 1 -> grid.stopAll(seconds, Grid.Return.DECLARED_COPIES);
+            default -> grid.restore(seconds);
+        }
+        grid.tablesRest = true;
+        grid.run(REACH_SECONDS + 10);
+        long healedAt = rewriteTables(grid);
+        grid.run(10);
+
+        for (var task : graph.tasks.entrySet()) {
+            List<JsonNode> results = grid.results(task.getKey(), from, healedAt + 3);
+            assertThat(results)
+                    .filteredOn(result ->
+                            result.get("window_end").asLong() <= calmThrough || result.equals(results.getLast()))
+                    .noneMatch(RandomRemovalsTest::isLabelled);
+            results.stream()
+                    .filter(result -> !isLabelled(result))
+                    .forEach(result -> assertIsTrue(result, task.getValue(), "seed " + seed));
+        }
+    }
+
+    private static void assertIsTrue(JsonNode result, RandomGraph.Query task, String run) {
+        assertThat(Grid.rowsOf(result))
+                .as("%s: %s: %s", run, result, task.sql())
+                .containsExactlyInAnyOrderElementsOf(
+                        task.at(result.get("window_end").asLong()));
+    }
+
+    private static boolean isLabelled(JsonNode result) {
+        return hasGap(result) || result.get("quality").has("doubts");
     }
 
     /** Returns once no window reaches the tables as they were, with that second. */

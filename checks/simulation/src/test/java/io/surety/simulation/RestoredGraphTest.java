@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The labels of joins and readers, after a restore. */
@@ -48,10 +47,7 @@ class RestoredGraphTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup of a table that never changed again is the same",
-            withExceptions = AssertionError.class)
-    void aJoinKeepsItsGapWhileItsTableLacksAChange() {
+    void aJoinIsInDoubtWhileItsTableLacksAChange() {
         grid.apply(JOIN.formatted("wall", "wall", SECONDS));
         sendForHome("homes", "feeder", "north");
         BackupMachine operator = new BackupMachine(grid.simulation);
@@ -63,8 +59,9 @@ class RestoredGraphTest {
         sendForHome("readings", "a", 1L);
 
         JsonNode result = grid.results("joined", end, end).getFirst();
-        boolean isTrue = "south".equals(Grid.rowsOf(result).getFirst().get("feeder"));
-        assertThat(isTrue || result.get("quality").has("gap")).as("%s", result).isTrue();
+        assertThat(Grid.rowsOf(result).getFirst()).containsEntry("feeder", "north");
+        assertThat(Results.doubtsOf(result)).containsExactly("restored_table homes");
+        assertThat(result.get("quality").has("gap")).isFalse();
     }
 
     private void sendForHome(String stream, String column, Object value) {

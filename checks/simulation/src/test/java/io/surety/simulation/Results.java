@@ -45,6 +45,16 @@ final class Results {
                 .isBetween(least, Math.max(least, Math.min(ofRows, (present + doubtful) / all)));
     }
 
+    /** Each as its cause, and its source if it has one. */
+    static List<String> doubtsOf(JsonNode result) {
+        return result.at("/quality/doubts")
+                .valueStream()
+                .map(doubt -> (doubt.get("cause").asString() + " "
+                                + doubt.path("source").asString(""))
+                        .strip())
+                .toList();
+    }
+
     static List<JsonNode> read(SimulatedCluster cluster, int node, String task, ResultQuery query) {
         Simulation simulation = cluster.simulation();
         Subscription subscription = simulation.await(cluster.gateway(node).subscribe(task, query));

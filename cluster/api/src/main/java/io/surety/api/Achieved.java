@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.Nulls;
  * @param delayMs from the newest result's window_end to its decision
  * @param failed those at which the query failed
  * @param withGap those whose windows lack readings that a restore gave up
+ * @param withDoubts those whose labels list doubts
  * @param cause why the last delayed one was so, or else the last degraded one; empty if there is none
  */
 public record Achieved(
@@ -19,6 +20,7 @@ public record Achieved(
         int delayed,
         int failed,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int withGap,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int withDoubts,
         double maxRankError,
         double minCoverage,
         long ceilingMs,

@@ -1,9 +1,11 @@
 package io.surety.control;
 
+import io.surety.control.catalog.Doubt;
 import io.surety.mesh.Codec;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -32,16 +34,23 @@ public record InputFlaw(String task, Kind kind, long through) {
                 case Gap(long from, long to) -> out.putByte(3).putSigned(from).putSigned(to);
                 case Global(String name, String json) ->
                     out.putByte(4).putString(name).putString(json);
+                case Doubted(Doubt.Cause cause, String source, long from, long to) ->
+                    out.putByte(5)
+                            .putString(cause.name())
+                            .putString(source)
+                            .putSigned(from)
+                            .putSigned(to);
             };
         }
 
         private static Kind read(ByteReader in) {
-            return switch (in.getCount(4)) {
+            return switch (in.getCount(5)) {
                 case 0 -> new Approximate();
                 case 1 -> new Withheld(HashRange.read(in), Double.longBitsToDouble(in.getLong()));
                 case 2 -> new Failed(in.getString());
                 case 3 -> new Gap(in.getSigned(), in.getSigned());
-                default -> new Global(in.getString(), in.getString());
+                case 4 -> new Global(in.getString(), in.getString());
+                default -> new Doubted(causeNamed(in.getString()), in.getString(), in.getSigned(), in.getSigned());
             };
         }
     }
@@ -62,6 +71,13 @@ public record InputFlaw(String task, Kind kind, long through) {
     /** Its window overlaps the time that a restore gave up. */
     public record Gap(long from, long to) implements Kind {}
 
+    /**
+     * It has a {@link Doubt}, or the task's own result does.
+     *
+     * @param source the stream or table that it is about; empty if there is none
+     */
+    public record Doubted(Doubt.Cause cause, String source, long from, long to) implements Kind {}
+
     /** Its rows lack this global aggregate, which its reader shows. */
     public record Global(String name, String json) implements Kind {}
 
@@ -75,5 +91,12 @@ public record InputFlaw(String task, Kind kind, long through) {
 
     public static <K extends Kind> Stream<K> ofKind(Class<K> wanted, List<InputFlaw> flaws) {
         return flaws.stream().map(InputFlaw::kind).filter(wanted::isInstance).map(wanted::cast);
+    }
+
+    private static Doubt.Cause causeNamed(String name) {
+        return Stream.of(Doubt.Cause.values())
+                .filter(cause -> cause.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new MalformedBytesException("a result's header has the unknown doubt " + name));
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param own what its own partitions left it without; see {@link #coverage}
  * @param failure what the partitions or the gather reported; see {@link #failureAt}
  * @param countedReadings the partitions' count, for a lone result whose globals have none
- * @param inputs how the results that it was made from fell short
+ * @param inputs how the results that it was made from fell short, and its doubts
  */
 public record ResultHeader(
         long decidedAtMs,
@@ -47,6 +47,9 @@ public record ResultHeader(
     private static final int VERSION_WITH_SILENT = 5;
     /** Only for a result whose coverage does not follow from its row counts, or that has an inner task's globals. */
     private static final int VERSION_WITH_SHARE = 6;
+
+    /** Only for a result that has doubts. */
+    private static final int VERSION_WITH_DOUBTS = 7;
 
     private static final int VERSION_WITHOUT_INHERITED = 2;
 
@@ -219,6 +222,21 @@ public record ResultHeader(
                 .toList();
     }
 
+    /** One for each cause and source, from its first time to its last. */
+    public List<InputFlaw.Doubted> doubts() {
+        SortedMap<String, InputFlaw.Doubted> joined = new TreeMap<>();
+        InputFlaw.ofKind(InputFlaw.Doubted.class, inputs)
+                .forEach(doubt -> joined.merge(
+                        doubt.cause() + " " + doubt.source(),
+                        doubt,
+                        (one, other) -> new InputFlaw.Doubted(
+                                one.cause(),
+                                one.source(),
+                                Math.min(one.from(), other.from()),
+                                Math.max(one.to(), other.to()))));
+        return List.copyOf(joined.values());
+    }
+
     /** The tasks whose results were not exact and complete. */
     public List<String> inexactInputs() {
         return inputs.stream()
@@ -302,6 +320,9 @@ public record ResultHeader(
     }
 
     private int leastVersion() {
+        if (!doubts().isEmpty()) {
+            return VERSION_WITH_DOUBTS;
+        }
         if (own.share != Coverage.of(own.withheld, own.rowCounts, own.inherited, own.silent).share
                 || !InputFlaw.globalsIn(inputs).isEmpty()) {
             return VERSION_WITH_SHARE;
@@ -328,7 +349,7 @@ public record ResultHeader(
             return new ResultHeader(decidedAtMs, ceilingMs, declaredError, cause, coverage, null, Globals.UNCOUNTED);
         }
         int version = in.getByte();
-        if (version > VERSION_WITH_SHARE || version < VERSION_WITHOUT_INHERITED) {
+        if (version > VERSION_WITH_DOUBTS || version < VERSION_WITHOUT_INHERITED) {
             throw new MalformedBytesException("a result's header has the unknown version " + version);
         }
         String failure = in.getString();

@@ -119,6 +119,6 @@ final class FakeResults implements ResultSource {
         return """
                 {"task":"loads","window_end":%d,"quality":{"level":"exact","rank_error":0,"coverage":1%s},"globals":{},\
                 "columns":["home","name","load","share","odd","seen"],"rows":[%s]}
-                """.formatted(slide, slide == NEWEST ? ",\"gap\":[1,2]" : "", rows);
+                """.formatted(slide, slide == NEWEST ? ",\"gap\":[1,2],\"doubts\":[{\"cause\":\"stop\"}]" : "", rows);
     }
 }

@@ -19,9 +19,9 @@ class QueriesTest extends Fixture {
     void aRowHasItsTimeItsColumnsAndItsLabel() throws SQLException {
         assertThat(ask("select * from loads where home < 2 order by window_end desc, share desc limit 3"))
                 .containsExactly(
-                        "2027-01-15 08:01:39+00|0|it's 0|0.099|null|f|2027-01-15 08:01:38.25+00|exact|0|1|[1,2]",
-                        "2027-01-15 08:01:39+00|1|it's 1|1.099|0.5|t|2027-01-15 08:01:38.25+00|exact|0|1|[1,2]",
-                        "2027-01-15 08:01:38+00|0|it's 0|0.098|null|f|2027-01-15 08:01:37.25+00|exact|0|1|null");
+                        "2027-01-15 08:01:39+00|0|it's 0|0.099|null|f|2027-01-15 08:01:38.25+00|exact|0|1|[1,2]|[{\"cause\":\"stop\"}]",
+                        "2027-01-15 08:01:39+00|1|it's 1|1.099|0.5|t|2027-01-15 08:01:38.25+00|exact|0|1|[1,2]|[{\"cause\":\"stop\"}]",
+                        "2027-01-15 08:01:38+00|0|it's 0|0.098|null|f|2027-01-15 08:01:37.25+00|exact|0|1|null|null");
     }
 
     /** Each answer is checked against that of a query whose filter the planner cannot see through. */

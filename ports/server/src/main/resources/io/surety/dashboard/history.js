@@ -10,7 +10,7 @@ const SPAN_SECONDS = 300;
 
 let held = { id: null, results: [] };
 
-const tone = ({ quality }) => (quality.delayed ? "bad" : quality.degraded || quality.gap ? "warn" : null);
+const tone = ({ quality }) => (quality.delayed ? "bad" : quality.degraded || quality.gap || quality.doubts ? "warn" : null);
 
 const numeric = (value) => (value === null || Number.isNaN(Number(value)) ? null : value);
 
@@ -22,7 +22,7 @@ function charts(task, results) {
   };
   const newest = results.at(-1);
   const globals = Object.keys(newest.globals).map((name) =>
-    draw(`${name} (${newest.quality.level}${newest.quality.gap ? ", with a gap" : ""})`, (result) => result.globals[name], {
+    draw(`${name} (${newest.quality.level}${newest.quality.gap ? ", with a gap" : ""}${newest.quality.doubts ? ", in doubt" : ""})`, (result) => result.globals[name], {
       write: typeOf(task, name) === "TIMESTAMP" ? timestamp : undefined,
     }),
   );

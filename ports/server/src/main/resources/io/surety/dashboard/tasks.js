@@ -39,7 +39,8 @@ function achievedQuality(task) {
   if (recent.min_coverage < 1) lines.push(`coverage ≥ ${Math.floor(recent.min_coverage * 100) / 100}`);
   if (recent.degraded > 0) lines.push(`${recent.degraded} of ${recent.results} degraded`);
   if (recent.with_gap > 0) lines.push(`${recent.with_gap} of ${recent.results} lack what a restore gave up`);
-  return toned(recent.degraded > 0 || recent.with_gap > 0 ? "warn" : fine(task), lines.join("\n") || "exact");
+  if (recent.with_doubts > 0) lines.push(`${recent.with_doubts} of ${recent.results} in doubt`);
+  return toned(recent.degraded > 0 || recent.with_gap > 0 || recent.with_doubts > 0 ? "warn" : fine(task), lines.join("\n") || "exact");
 }
 
 function achievedDelay(task) {

@@ -5,6 +5,9 @@ import { html, note, table, toned } from "./dom.js";
 import { brief, number, time, timestamp } from "./format.js";
 import { choosing } from "./session.js";
 
+const doubtText = ({ cause, source, from, to }) =>
+  `; in doubt (${cause.replaceAll("_", " ")}${source ? `: ${source}` : ""}) from ${timestamp(from)} to ${timestamp(to)}`;
+
 const ROWS = 12;
 
 let known = { task: null, types: {} };
@@ -37,9 +40,9 @@ export async function drawTop(task, choice) {
     return html("a", { href }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);
   });
   const rows = result.rows.map((row) => row.map((value, column) => cell(value, result.types[result.columns[column]])));
-  const { level, complete, gap } = result.quality;
+  const { level, complete, gap, doubts = [] } = result.quality;
   const lacking = gap ? `; a restore gave up the readings from ${timestamp(gap[0])} to ${timestamp(gap[1])}` : "";
-  const label = `${level}${complete ? "" : ", with some rows withheld"}${lacking}`;
+  const label = `${level}${complete ? "" : ", with some rows withheld"}${lacking}${doubts.map(doubtText).join("")}`;
   const stale = task.lag_seconds > 1 ? [note(toned("warn", `These rows are ${task.lag_seconds} s behind.`))] : [];
   return [
     ...stale,

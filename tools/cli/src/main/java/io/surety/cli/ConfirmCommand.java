@@ -9,9 +9,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "confirm",
-        description = "Say that you have sent a table's lost changes again. Its joins have a gap until you do.")
+        description =
+                "Say that a table or stream lacks nothing, after a restore, a loss or a stop. Later results then have no doubt about it.")
 final class ConfirmCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "TABLE", description = "One that `surety status` lists as in doubt.")
+    @Parameters(
+            paramLabel = "NAME",
+            description = "A table that `surety status` lists as in doubt, or the source that a doubt names.")
     String table = "";
 
     @Mixin
@@ -20,7 +23,7 @@ final class ConfirmCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         cluster.api().confirmTable(table);
-        System.out.println("Table " + table + " counts as whole from now on.");
+        System.out.println(table + " counts as whole from now on.");
         return 0;
     }
 
@@ -28,7 +31,7 @@ final class ConfirmCommand implements Callable<Integer> {
         status.streams().stream()
                 .filter(ClusterStatus.StreamStatus::inDoubt)
                 .forEach(table -> System.out.println("Table " + table.name()
-                        + " is in doubt, so its joins have a gap. Send its lost changes again, deletions included,"
+                        + " is in doubt, and the labels of its joins say so. Send its lost changes again, deletions included,"
                         + " then run `surety confirm "
                         + table.name() + "`."));
     }

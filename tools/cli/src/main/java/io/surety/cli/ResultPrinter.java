@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,7 @@ final class ResultPrinter {
 
     private static final ObjectReader EXACT =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-    private static final List<String> QUALITY_FIELDS = List.of("level", "rank_error", "coverage", "gap");
+    private static final List<String> QUALITY_FIELDS = List.of("level", "rank_error", "coverage", "doubts", "gap");
 
     private final Format format;
     private final int rowsShown;
@@ -60,8 +61,7 @@ final class ResultPrinter {
         }
         List<String> windowEnd = List.of(text(result.path("window_end")));
         List<String> quality = QUALITY_FIELDS.stream()
-                .map(result.path("quality")::path)
-                .map(value -> value.isArray() ? range(value) : text(value))
+                .map(field -> labelText(field, result.path("quality").path(field)))
                 .toList();
         result.path("rows").forEach(row -> lines.add(join(windowEnd, texts(row), quality)));
         StringWriter text = new StringWriter();
@@ -109,9 +109,9 @@ final class ResultPrinter {
         if (quality.hasNonNull("cause")) {
             parts.add("(" + text(quality.path("cause")) + ")");
         }
-        if (quality.has("gap")) {
-            parts.add("gap=" + range(quality.path("gap")));
-        }
+        Stream.of("gap", "doubts")
+                .filter(quality::has)
+                .forEach(field -> parts.add(field + "=" + labelText(field, quality.path(field))));
         parts.add("slide_readings=" + text(result.path("slide_readings")));
         result.path("globals")
                 .forEachEntry((name, value) -> parts.add(name + "=" + (value.isNull() ? "null" : text(value))));
@@ -122,8 +122,17 @@ final class ResultPrinter {
         return Stream.of(first, second, third).flatMap(List::stream).toList();
     }
 
-    private static String range(JsonNode ends) {
-        return String.join("..", texts(ends));
+    private static String labelText(String field, JsonNode value) {
+        return switch (field) {
+            case "gap" -> String.join("..", texts(value));
+            case "doubts" -> value.valueStream().map(ResultPrinter::doubtText).collect(Collectors.joining("; "));
+            default -> text(value);
+        };
+    }
+
+    private static String doubtText(JsonNode doubt) {
+        return text(doubt.path("cause")) + (doubt.has("source") ? " " + text(doubt.path("source")) : "") + " "
+                + text(doubt.path("from")) + ".." + text(doubt.path("to"));
     }
 
     private static List<String> texts(JsonNode array) {

@@ -27,17 +27,28 @@ class ResultPrinterTest {
     void csvShowsAGap() {
         assertThat(new ResultPrinter(Format.CSV, 0)
                         .render(RESULT.replace("\"degraded\"", "\"gap\": [7, 9], \"degraded\"")))
-                .endsWith(",0.8,7..9\n");
+                .endsWith(",0.8,,7..9\n");
+    }
+
+    @Test
+    void everyFormatShowsDoubts() {
+        String result = RESULT.replace("\"degraded\"", """
+                "doubts": [{"cause": "decided_again", "from": 1, "to": 2},
+                  {"cause": "stop", "source": "meters", "from": 3, "to": 4}], "degraded\"""");
+        String doubts = "decided_again 1..2; stop meters 3..4";
+        assertThat(new ResultPrinter(Format.CSV, 0).render(result)).endsWith(",0.8," + doubts + ",\n");
+        assertThat(new ResultPrinter(Format.TABLE, 0).render(result)).contains("  doubts=" + doubts + "  ");
     }
 
     @Test
     void csvHasOneHeaderAndKeepsEveryDigit() {
         ResultPrinter printer = new ResultPrinter(Format.CSV, 0);
         String rows = """
-                1800000001,"a,""b",123456789012345678.901,approximate,0.0000001,0.8,
-                1800000001,c,,approximate,0.0000001,0.8,
+                1800000001,"a,""b",123456789012345678.901,approximate,0.0000001,0.8,,
+                1800000001,c,,approximate,0.0000001,0.8,,
                 """;
-        assertThat(printer.render(RESULT)).isEqualTo("window_end,name,total,level,rank_error,coverage,gap\n" + rows);
+        assertThat(printer.render(RESULT))
+                .isEqualTo("window_end,name,total,level,rank_error,coverage,doubts,gap\n" + rows);
         assertThat(printer.render(RESULT)).isEqualTo(rows);
         assertThat(printer.render("{\"window_end\": 1, \"rows\": []}")).isEmpty();
     }

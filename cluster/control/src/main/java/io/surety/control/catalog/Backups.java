@@ -22,19 +22,22 @@ import org.jspecify.annotations.Nullable;
  * @param gaps each stream's oldest first. Once one is listed, only its doubt can change.
  * @param waived by stream id, the slide that was due at the last removal. What no disk has up to there is given up.
  * @param recovering the groups that have lost a replica to a removal, and whose logs may have yet to be copied
+ * @param doubts each subject's oldest first
  */
 public record Backups(
         List<Pin> pins,
         List<Gap> gaps,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, Long> waived,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recovering) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recovering,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Doubt> doubts) {
     public Backups {
         waived = Objects.requireNonNullElseGet(waived, TreeMap::new);
         recovering = Objects.requireNonNullElse(recovering, List.of());
+        doubts = Objects.requireNonNullElse(doubts, List.of());
     }
 
-    public Backups(List<Pin> pins, List<Gap> gaps) {
-        this(pins, gaps, new TreeMap<>(), List.of());
+    Backups(List<Gap> gaps, List<Doubt> doubts) {
+        this(List.of(), gaps, new TreeMap<>(), List.of(), doubts);
     }
 
     public static final Backups NONE = new Backups(List.of(), List.of());
@@ -78,7 +81,7 @@ public record Backups(
             Integer partition,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Doubt doubt) {
+            LostChange doubt) {
         public Gap(long streamId, long from, long to, SortedMap<Long, Long> decided) {
             this(streamId, from, to, decided, null, null, null);
         }
@@ -87,7 +90,7 @@ public record Backups(
             this(streamId, from, to, decided, openAfter, null, null);
         }
 
-        private Gap withDoubt(@Nullable Doubt newer) {
+        private Gap withDoubt(@Nullable LostChange newer) {
             return new Gap(streamId, from, to, decided, openAfter, partition, newer);
         }
 
@@ -105,7 +108,7 @@ public record Backups(
         }
 
         private boolean doubts(StreamEntry table) {
-            return doubt != null && doubt.equals(Doubt.of(table));
+            return doubt != null && doubt.equals(LostChange.of(table));
         }
     }
 
@@ -114,10 +117,10 @@ public record Backups(
      *
      * @param confirmedFrom the epoch second from which the table is whole again; null until its user has said so
      */
-    public record Doubt(long tableId, @Nullable Long confirmedFrom) {
+    public record LostChange(long tableId, @Nullable Long confirmedFrom) {
         /** What a gap in a stream leaves. */
-        public static @Nullable Doubt of(StreamEntry source) {
-            return source.schema().ofTable() ? new Doubt(source.id(), null) : null;
+        public static @Nullable LostChange of(StreamEntry source) {
+            return source.schema().ofTable() ? new LostChange(source.id(), null) : null;
         }
     }
 
@@ -181,10 +184,10 @@ public record Backups(
     /** Ends a table's doubts after the present second, in which its rows may only just have come. */
     static void confirm(Draft draft, StreamEntry table) {
         Backups before = draft.map().backups();
-        if (!before.doubts(table)) {
+        if (before.gaps.stream().noneMatch(gap -> gap.doubts(table))) {
             return;
         }
-        Doubt ended = new Doubt(table.id(), StreamSchema.slideOf(draft.clockMs(table)));
+        LostChange ended = new LostChange(table.id(), StreamSchema.slideOf(draft.clockMs(table)));
         draft.put(before.withGaps(before.gaps.stream().map(gap -> gap.doubts(table) ? gap.withDoubt(ended) : gap)));
         draft.record("took table " + table.name() + " to be whole again", "requested");
     }
@@ -208,7 +211,8 @@ public record Backups(
 
     /** Whether it is a table that may still lack changes. */
     public boolean doubts(StreamEntry stream) {
-        return gaps.stream().anyMatch(gap -> gap.doubts(stream));
+        return gaps.stream().anyMatch(gap -> gap.doubts(stream))
+                || doubts.stream().anyMatch(doubt -> doubt.subject() == stream.id() && Doubts.isOpen(doubt));
     }
 
     public long waivedThrough(long streamId) {
@@ -284,14 +288,18 @@ public record Backups(
     }
 
     private Backups withPins(Stream<Pin> newer) {
-        return new Backups(newer.toList(), gaps, waived, recovering);
+        return new Backups(newer.toList(), gaps, waived, recovering, doubts);
     }
 
     private Backups withGaps(Stream<Gap> newer) {
-        return new Backups(pins, newer.toList(), waived, recovering);
+        return new Backups(pins, newer.toList(), waived, recovering, doubts);
     }
 
     private Backups withRecovery(SortedMap<Long, Long> newWaived, List<String> newRecovering) {
-        return new Backups(pins, gaps, newWaived, newRecovering);
+        return new Backups(pins, gaps, newWaived, newRecovering, doubts);
+    }
+
+    Backups withDoubts(List<Doubt> newer) {
+        return new Backups(pins, gaps, waived, recovering, newer);
     }
 }

@@ -91,7 +91,7 @@ public final class FreshStart {
                 }
             }
         }
-        draft.put(new Backups(List.of(), List.copyOf(gaps)));
+        draft.put(new Backups(List.copyOf(gaps), saved.map().backups().doubts()));
         Manifest declared = saved.manifest();
         CatalogEdits.apply(draft, new Manifest(List.of(), declared.tasks(), declared.webhooks()));
         TaskStop.carryLasting(saved.map(), draft);

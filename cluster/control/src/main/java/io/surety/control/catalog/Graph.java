@@ -59,6 +59,13 @@ public record Graph(ClusterMap map) {
                 .toList();
     }
 
+    /** The streams and tables whose rows it reads, with no task between. */
+    public List<StreamEntry> streamsRead(TaskEntry task) {
+        return Stream.concat(Stream.of(task.definition().stream()), upToTasks(task, Source.Kind.STREAM))
+                .flatMap(name -> map.stream(name).stream())
+                .toList();
+    }
+
     /** The tasks that are made from something, inner ones included. */
     public List<TaskEntry> readersOf(Source node) {
         return map.tasks().stream()

@@ -86,6 +86,9 @@ public final class Mending {
      */
     static void labelLostMajorities(Draft draft, List<String> groups) {
         SideGroup.note(draft, SideGroup.Setback.LOSS, groups::contains);
+        if (groups.contains(Part.CONTROL)) {
+            Doubts.noteLostDecisions(draft);
+        }
         ControlState state = draft.state();
         for (StreamEntry stream : state.map().startedStreams()) {
             long floor = Math.max(
@@ -189,7 +192,8 @@ public final class Mending {
                                 draft.markOf(FeedId.results(task.id())).safe()));
                 Backups.add(
                         draft,
-                        new Backups.Gap(each.id(), from, to, standing, openAfter, mended, Backups.Doubt.of(stream)));
+                        new Backups.Gap(
+                                each.id(), from, to, standing, openAfter, mended, Backups.LostChange.of(stream)));
                 WebhookEdits.renew(draft, graph.map().tasksOf(each.id()));
             }
         }

@@ -35,8 +35,18 @@ public final class Restoration {
             draft.put(old.kept());
         }
         draft.put(new Backups(
-                List.of(),
-                Stream.concat(old.backups().gaps().stream(), gaps.stream()).toList()));
+                Stream.concat(old.backups().gaps().stream(), gaps.stream()).toList(),
+                old.backups().doubts()));
+        for (StreamEntry stream : Doubts.sourcesIn(old)) {
+            Doubts.noteRestored(
+                    draft,
+                    stream,
+                    gaps.stream()
+                            .filter(gap -> gap.streamId() == stream.id())
+                            .map(Backups.Gap::from)
+                            .findFirst()
+                            .orElseGet(() -> draft.dueThrough(stream)));
+        }
         draft.interruptLoads();
         draft.setSizes(sizes);
         Capacity.requireRoomForAll(draft);

@@ -114,14 +114,9 @@ public final class UserEdits {
 
     public static void confirmTable(Draft draft, String name, Request request) {
         request.once(draft, () -> {
-            Backups.confirm(
-                    draft,
-                    meant(
-                            "table",
-                            name,
-                            draft.map().stream(name)
-                                    .filter(stream -> stream.schema().ofTable()),
-                            request.overtakenBy(draft).streams()));
+            StreamEntry stream = streamOf(draft, name, request);
+            Doubts.confirm(draft, stream, request.ticket().madeAfter());
+            Backups.confirm(draft, stream);
             return Request.NO_CHANGES;
         });
     }

@@ -136,6 +136,10 @@ public final class ControlReplica {
         return view.joining().returnIsDeclared();
     }
 
+    boolean followsAStopOfAll() {
+        return view.joining().followsAStopOfAll();
+    }
+
     /** How long ago this node last became the controller. Cluster time may not have been known then. */
     public long ledForMs() {
         return links.platform().clock().monotonicMs() - ledSinceMs;
@@ -151,6 +155,9 @@ public final class ControlReplica {
         if (controller != null
                 && (controller.isRedefining() || controller.deletions().holdBack(decisions))) {
             return Async.unavailable("a stream or task is being changed");
+        }
+        if (controller != null && followsAStopOfAll() && controller.isResumptionDue()) {
+            return Async.unavailable("the labels must wait until the stop is noted");
         }
         return links.peers().hasMajority()
                 ? group.propose(ControlMachine.decide(decisions))

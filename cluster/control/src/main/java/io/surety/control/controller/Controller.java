@@ -6,6 +6,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.catalog.Attendance;
 import io.surety.control.catalog.CatalogEdits;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Doubts;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.NodeEdits;
 import io.surety.control.catalog.NodeSize;
@@ -304,6 +305,9 @@ public final class Controller {
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
         if (isResumptionDue()) {
+            if (replica.followsAStopOfAll()) {
+                Doubts.noteStop(draft, replica.returnIsDeclared());
+            }
             draft.resume(links.peers().generation().value(), false);
             if (replica.returnIsDeclared()) {
                 SideGroup.note(draft, SideGroup.Setback.DECLARED_RETURN, _ -> true);
@@ -313,7 +317,7 @@ public final class Controller {
     }
 
     /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
-    private boolean isResumptionDue() {
+    boolean isResumptionDue() {
         ClusterMap map = replica.state().map();
         long generation = links.peers().generation().value();
         return map.node(links.self()).map(NodeAddress::generation).orElse(0L) != generation

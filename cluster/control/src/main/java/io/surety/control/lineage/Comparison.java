@@ -35,13 +35,15 @@ final class Comparison {
      * @param knowsAsker false if its directory is from before the asking node was added
      * @param sawAskerLeave whether it has run since the asking node last took part, so that no other history can have begun
      * @param sealBroken whether it started with a broken {@link Seal}, and has yet to join
+     * @param joined whether its present process has
      */
     record Word(
             @Nullable Lineage directory,
             Token askersToken,
             boolean knowsAsker,
             boolean sawAskerLeave,
-            boolean sealBroken) {}
+            boolean sealBroken,
+            boolean joined) {}
 
     private static final Method<String, Word> COMPARE =
             new Method<>("control.compare", Network.Lane.URGENT, Codec.STRING, Codec.json(Word.class));
@@ -60,6 +62,7 @@ final class Comparison {
     private Runnable onPassed = () -> {};
     private boolean passed;
     private volatile boolean returnIsDeclared;
+    private volatile boolean allHaveStarted;
 
     Comparison(Links links, Formation formation, DataDirectory directory, Joining.Control control) {
         this.links = links;
@@ -87,6 +90,11 @@ final class Comparison {
         return returnIsDeclared;
     }
 
+    /** Safe on any loop. */
+    boolean allHaveStarted() {
+        return allHaveStarted;
+    }
+
     @Nullable
     String waitingFor() {
         if (passed || !isController()) {
@@ -106,7 +114,8 @@ final class Comparison {
                 control.joined() ? control.state().map().tokenOf(asker) : tokenIn(own, asker),
                 own == null || formation.identity().hasMember(asker),
                 links.consensus().sawLeave(Part.CONTROL, asker),
-                sealWasBroken && !links.peers().generation().joined());
+                sealWasBroken && !links.peers().generation().joined(),
+                links.peers().generation().joined());
     }
 
     private void round() {
@@ -154,6 +163,7 @@ final class Comparison {
                 || links.peers().generation().joined()
                 || ((heardEnough || vouchedFor) && agreed)) {
             passed = true;
+            allHaveStarted = words.values().stream().noneMatch(Word::joined);
             onPassed.run();
         } else if (heardEnough && mayGiveWay(others.size() + 1)) {
             directory.setAside();

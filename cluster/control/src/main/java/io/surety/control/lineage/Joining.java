@@ -111,6 +111,11 @@ public final class Joining {
         return comparison.returnIsDeclared();
     }
 
+    /** Whether no control node that this one was compared with had been running in the cluster. Safe on any loop. */
+    public boolean followsAStopOfAll() {
+        return comparison.allHaveStarted();
+    }
+
     /** The control nodes that keep this one from voting, since their directories are from before it was added. */
     public List<String> unknownTo() {
         return control.joined() || comparison.passed() ? List.of() : comparison.unaware();

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Writes a view's published result as the JSON lines that subscribers get. Those who want the same line share its bytes. */
 final class ResultLines {
@@ -47,7 +48,8 @@ final class ResultLines {
         text(
                 out,
                 "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd
-                        + ",\"quality\":{" + quality(header, globals) + gap(gaps) + "},\"decided_at\":"
+                        + ",\"quality\":{" + quality(header, globals) + gap(gaps) + doubts(header.doubts())
+                        + "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + header.slideReadings(globals) + ",");
         view.writeHeading(out, InputFlaw.globalsIn(header.inputs()));
@@ -124,6 +126,18 @@ final class ResultLines {
                 : ",\"gap\":["
                         + gaps.stream().mapToLong(InputFlaw.Gap::from).min().orElseThrow() + ","
                         + gaps.stream().mapToLong(InputFlaw.Gap::to).max().orElseThrow() + "]";
+    }
+
+    private static String doubts(List<InputFlaw.Doubted> doubts) {
+        return doubts.isEmpty()
+                ? ""
+                : doubts.stream()
+                        .map(doubt -> "{\"cause\":\"" + doubt.cause().wireName() + "\""
+                                + (doubt.source().isEmpty()
+                                        ? ""
+                                        : ",\"source\":" + Json.MAPPER.writeValueAsString(doubt.source()))
+                                + ",\"from\":" + doubt.from() + ",\"to\":" + doubt.to() + "}")
+                        .collect(Collectors.joining(",", ",\"doubts\":[", "]"));
     }
 
     private static String number(double value) {

@@ -48,6 +48,7 @@ final class InputLabels {
     private final TaskEntry task;
     private final long windowSeconds;
     private final Runnable callAgain;
+    private final OwnDoubts own;
     private final List<Input> inputs = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
     private boolean recalled;
@@ -57,6 +58,7 @@ final class InputLabels {
         this.control = control;
         this.task = task;
         this.callAgain = callAgain;
+        own = new OwnDoubts(control, task);
         windowSeconds = GlobalWindow.longestSeconds(task.plan());
         Graph graph = new Graph(control.state().map());
         for (TaskEntry input : graph.tasksRead(task)) {
@@ -98,15 +100,15 @@ final class InputLabels {
     }
 
     List<InputFlaw> at(long slide) {
-        return runs.stream()
+        Stream<InputFlaw> inherited = runs.stream()
                 .filter(run -> run.after < slide && slide <= run.flaw.through())
-                .map(Run::flaw)
-                .toList();
+                .map(Run::flaw);
+        return Stream.concat(inherited, own.at(slide)).toList();
     }
 
     private long nextEdge(long after) {
-        return runs.stream()
-                .flatMapToLong(run -> LongStream.of(run.after, run.flaw.through()))
+        return LongStream.concat(
+                        runs.stream().flatMapToLong(run -> LongStream.of(run.after, run.flaw.through())), own.edges())
                 .filter(edge -> edge > after)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -155,6 +157,7 @@ final class InputLabels {
         boolean inner = Upstream.isInner(input.task.name());
         List<InputFlaw> flaws = new ArrayList<>();
         header.gaps(gaps).forEach(gap -> flaws.add(new InputFlaw("", gap, through)));
+        header.doubts().forEach(doubt -> flaws.add(new InputFlaw("", doubt, through)));
         String failure = header.failureAt(input.task.plan(), run.first(), run.globals());
         if (failure != null) {
             String cause = inner || header.failureOfInput() != null

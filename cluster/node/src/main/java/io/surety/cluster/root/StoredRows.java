@@ -3,6 +3,7 @@ package io.surety.cluster.root;
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Doubts;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
@@ -10,17 +11,21 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.operators.rows.ProjectionCheck;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.graph.OperatorSpec;
+import io.surety.query.graph.Partial;
 import io.surety.query.graph.Source;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.WindowAggregation;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Wrong rows that 0.3.0 has passed to a task's readers stay in their logs, so the windows that hold them get a gap. */
+/** Wrong rows that 0.3.0 has passed to a task's readers stay in their logs, so the windows that hold them get a gap, or a doubt if nothing shows a fault. */
 final class StoredRows {
     private StoredRows() {}
 
@@ -31,6 +36,27 @@ final class StoredRows {
                 || sharedAnIndex(draft.map(), task)) {
             mark(draft, machine, task.id(), Long.MAX_VALUE);
         }
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        boolean summed = stream.start() != null && hasPartialSums(draft.map(), stream);
+        if (summed) {
+            Doubts.noteMiscounted(draft, stream.id(), stream.origin(), StreamSchema.slideOf(draft.clockMs(stream)));
+        }
+        // The task whose index it shared may have been deleted since.
+        if (summed || indexedBy(task).findAny().isPresent()) {
+            Stream.concat(Stream.of(task), new Graph(draft.map()).readersOf(Source.task(task.name())).stream())
+                    .filter(made -> made.first() != null)
+                    .forEach(made -> Doubts.noteMiscounted(
+                            draft, made.id(), made.start(), machine.decidedThrough(FeedId.globals(made.id()))));
+        }
+    }
+
+    /** It let a sum wrap in a large batch, and such a row looks like any other. */
+    private static boolean hasPartialSums(ClusterMap map, StreamEntry stream) {
+        return Optional.ofNullable(stream.definition().derivation())
+                .flatMap(derivation -> map.vertex(derivation.vertex()))
+                .filter(entry -> entry.vertex().spec() instanceof OperatorSpec.Combine combine
+                        && combine.partials().stream().anyMatch(partial -> partial.fold() == Partial.Fold.SUM))
+                .isPresent();
     }
 
     /** Marks a task's decided results up to a slide, and those that counted them. Later readers inherit a gap from the marks. */

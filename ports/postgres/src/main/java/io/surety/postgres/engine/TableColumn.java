@@ -30,7 +30,8 @@ record TableColumn(String name, ColumnType type, int cell, String pointer) {
             new TableColumn("quality_level", ColumnType.VARCHAR, -1, "/quality/level"),
             new TableColumn("quality_rank_error", ColumnType.DOUBLE, -1, "/quality/rank_error"),
             new TableColumn("quality_coverage", ColumnType.DOUBLE, -1, "/quality/coverage"),
-            new TableColumn("quality_gap", ColumnType.VARCHAR, -1, "/quality/gap"));
+            new TableColumn("quality_gap", ColumnType.VARCHAR, -1, "/quality/gap"),
+            new TableColumn("quality_doubts", ColumnType.VARCHAR, -1, "/quality/doubts"));
 
     /** A task's own column gets an underscore for as long as its name is taken. */
     static List<TableColumn> of(TaskTable table) {

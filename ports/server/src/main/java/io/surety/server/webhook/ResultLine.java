@@ -49,7 +49,8 @@ record ResultLine(byte[] bytes, int start, int end, long windowEnd, String stand
                         JsonNode label = parser.readValueAsTree();
                         standing.append(label.path("level"))
                                 .append(label.path("complete"))
-                                .append(label.path("gap"));
+                                .append(label.path("gap"))
+                                .append(label.path("doubts"));
                     }
                     case "globals" -> {
                         // As text, since a parser would round long decimals.

@@ -38,7 +38,7 @@ class StatusLogTest {
     }
 
     private void task(String state, int degraded, String cause) {
-        Achieved recent = new Achieved(60, degraded, degraded, 0, 0, 0, 0, 1, 6000, 5100, 5200, cause);
+        Achieved recent = new Achieved(60, degraded, degraded, 0, 0, 0, 0, 0, 1, 6000, 5100, 5200, cause);
         log.note(
                 status(List.of(), List.of(new TaskStatus("t", state, null, 1L, 99L, 0, "rows", recent)), List.of()), 0);
     }

@@ -15,7 +15,7 @@ class StatusMetricsTest {
     @CsvSource({"0, 1", "59, 1", "61, 0", "86000, 0"})
     void aLateResultCountsForAMinuteAfterItCame(long secondsLater, double delayed) {
         long windowEnd = 86_400;
-        Achieved late = new Achieved(1, 0, 0, 1, 0, 0, 0, 1, 6000, 90_000, 90_000, "a pause");
+        Achieved late = new Achieved(1, 0, 0, 1, 0, 0, 0, 0, 1, 6000, 90_000, 90_000, "a pause");
         TaskStatus daily = new TaskStatus("t", "running", null, windowEnd, windowEnd, 0, "a window", late);
         ClusterStatus status = StatusLogTest.status(List.of(), List.of(daily), List.of());
 

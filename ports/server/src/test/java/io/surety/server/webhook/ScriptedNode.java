@@ -21,7 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
-/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, F fails, and a dash is left out for one who leaps over it. */
+/** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, D has a doubt, F fails, and a dash is left out for one who leaps over it. */
 final class ScriptedNode implements Webhooks {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
@@ -123,10 +123,11 @@ final class ScriptedNode implements Webhooks {
                 ? failedFuture(
                         new SuretyException(ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd))
                 : completedFuture("""
-                        {"window_end":%d,"quality":{"complete":%b},"globals":{"rows":%d},"rows":%s,"removed":[]}
+                        {"window_end":%d,"quality":{"complete":%b%s},"globals":{"rows":%d},"rows":%s,"removed":[]}
                         """.formatted(
                                 windowEnd,
                                 kind != 'W',
+                                kind == 'D' ? ",\"doubts\":[{\"cause\":\"stop\"}]" : "",
                                 kind == 'G' ? 2 : 1,
                                 kind == 'C' || kind == '-' ? "[[1]]" : "[]")
                         .getBytes(UTF_8));

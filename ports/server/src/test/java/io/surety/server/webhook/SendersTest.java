@@ -88,6 +88,12 @@ class SendersTest {
     }
 
     @Test
+    void soIsTheStartAndTheEndOfADoubt() throws InterruptedException {
+        run("CDDQQC", 0, Cursor.before(0)).awaitEnd();
+        assertThat(deliveries()).containsExactly("0 whole", "1", "3", "5");
+    }
+
+    @Test
     void aDeliveryIsRepeatedUntilItIsTakenAndAnotherNodeRepeatsItAlike() throws InterruptedException {
         statuses.addAll(List.of(200, 500, 307, 404));
         assertThat(run("CCQC", 0, Cursor.before(0)).awaitEnd().cause()).isNull();

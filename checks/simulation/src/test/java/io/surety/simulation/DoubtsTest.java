@@ -1,0 +1,213 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.api.ClusterStatus.StreamStatus;
+import io.surety.api.Ticket;
+import io.surety.simulation.Grid.Return;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** When each doubt begins and ends, in a task, a join and their readers. */
+class DoubtsTest {
+    private static final String TASKS =
+            """
+            tasks:
+              brief: {sql: "SELECT SUM(a) AS a FROM $w '5' SECOND) GROUP BY window_end", contract: {ceiling: 6s}}
+              hourly: {sql: "SELECT home, SUM(a) AS a FROM $w '1' HOUR) GROUP BY window_end, home", contract: {ceiling: 6s}}
+              joined:
+                sql: SELECT feeder, SUM(a) AS a FROM $w '5' SECOND) AS r JOIN homes FOR SYSTEM_TIME AS OF r.ts AS h ON r.home = h.home GROUP BY window_end, feeder
+                contract: {ceiling: 6s}
+              reader:
+                sql: SELECT feeder, MAX(a) AS a FROM HOP(TABLE joined, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '10' SECOND) GROUP BY window_end, feeder
+                contract: {ceiling: 7s}
+            """.replace("$w", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL");
+    private static final String HELD = "ahead: 2s, outage: {below: 0.95, lateness: 30s}";
+
+    private final Grid grid = new Grid(1, 3);
+
+    /** The disks cannot tell these apart. */
+    @ParameterizedTest
+    @EnumSource(names = {"SAME_DISKS", "COPIES"})
+    void aStopIsInEveryWindowThatOverlapsIt(Return how) {
+        start();
+        long stopped = now();
+        JsonNode before = at("brief", stopped - 8);
+        grid.stopAll(15, how);
+        grid.run(40);
+
+        assertThat(at("brief", stopped - 8)).isEqualTo(before);
+        JsonNode stop = at("hourly", now() - 6).at("/quality/doubts/0");
+        long to = stop.get("to").asLong();
+        assertThat(stop.get("from").asLong()).isBetween(stopped - 8, stopped);
+        assertThat(to).isBetween(stopped + 17, stopped + 25);
+        assertThat(grid.results("brief", stopped, to + 4))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+        assertThat(at("brief", to + 5).get("quality").propertyNames()).doesNotContain("doubts", "gap");
+        assertThat(Results.doubtsOf(at("reader", to + 13))).containsExactly("stop homes", "stop readings");
+        assertThat(Results.doubtsOf(at("reader", to + 14))).isEmpty();
+        assertThat(grid.cluster.status(0).tasks())
+                .filteredOn(task -> task.name().equals("hourly"))
+                .allMatch(task -> task.recent().withDoubts() > 40);
+    }
+
+    @Test
+    void aConfirmationEndsItForLaterResultsOnly() {
+        start();
+        grid.stopAll(5, Return.SAME_DISKS);
+        grid.run(15);
+        long end = now() - 5;
+        JsonNode doubtful = at("hourly", end);
+        grid.confirm("readings");
+        grid.upset(grid.cluster.indexOf(grid.cluster.status(0).controller()), 1, 2);
+
+        assertThat(Results.doubtsOf(doubtful)).containsExactly("stop readings");
+        assertThat(at("hourly", end)).isEqualTo(doubtful);
+        assertThat(Results.doubtsOf(at("hourly", end + 6))).isEmpty();
+    }
+
+    @Test
+    void butNotIfItWasMadeBeforeTheStop() {
+        start();
+        Ticket early = grid.simulation.await(grid.cluster.gateway(0).ticket());
+        grid.stopAll(5, Return.SAME_DISKS);
+
+        assertThatThrownBy(() -> grid.simulation.await(grid.cluster.gateway(0).confirmTable("readings", early)))
+                .hasMessageContaining("since this request was made");
+        grid.run(10);
+        assertThat(Results.doubtsOf(at("hourly", now() - 5))).containsExactly("stop readings");
+    }
+
+    @Test
+    void manyStopsAreAllRemembered() {
+        start();
+        long first = now();
+        IntStream.range(0, 6).forEach(_ -> {
+            grid.stopAll(1, Return.SAME_DISKS);
+            grid.run(6);
+        });
+
+        JsonNode stop = at("hourly", now() - 4).at("/quality/doubts/0");
+        assertThat(stop.get("from").asLong()).isLessThan(first);
+        assertThat(stop.get("to").asLong()).isGreaterThan(now() - 6);
+    }
+
+    @Test
+    void secondsThatAreHeldAndFilledLeaveNone() {
+        startWithOutage();
+        long stopped = now();
+        grid.stopAll(12, Return.SAME_DISKS);
+        grid.run(50);
+
+        assertThat(grid.results("hourly", stopped - 5, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of());
+        assertThat(Results.doubtsOf(at("joined", stopped + 5))).containsExactly("stop homes");
+    }
+
+    /** Senders have had their verdicts, and send nothing again. */
+    @Test
+    void butAHoldThatRunsOutDoes() {
+        startWithOutage();
+        long stopped = now();
+        grid.stopAll(12, Return.COPIES);
+        grid.run(50);
+
+        assertThat(grid.results("hourly", stopped + 2, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
+    @Test
+    void soDoesOneThatIsGivenUp() {
+        startWithOutage();
+        long stopped = now();
+        grid.stopAll(12, Return.COPIES);
+        grid.run(4);
+        grid.declare("ahead: 2s");
+        grid.run(15);
+
+        assertThat(grid.results("hourly", stopped + 2, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
+    @Test
+    void aDeclaredReturnLeavesTablesInDoubt() {
+        start();
+        grid.stopAll(5, Return.DECLARED_COPIES);
+        assertJoinsAreInDoubtUntilConfirmed();
+    }
+
+    @Test
+    void soDoesARestore() {
+        start();
+        grid.restore(5);
+        assertJoinsAreInDoubtUntilConfirmed();
+        assertThat(Results.doubtsOf(at("hourly", now() - 5))).isEmpty();
+    }
+
+    private void assertJoinsAreInDoubtUntilConfirmed() {
+        grid.run(35);
+        assertThat(grid.cluster.status(0).streams())
+                .filteredOn(StreamStatus::inDoubt)
+                .map(StreamStatus::name)
+                .containsExactlyInAnyOrder("homes", "feeders");
+        assertThat(Results.doubtsOf(at("brief", now() - 5))).isEmpty();
+        long confirmed = now() + 1;
+        grid.confirm("homes");
+        grid.run(22);
+
+        assertThat(Results.doubtsOf(at("joined", confirmed + 4))).containsExactly("restored_table homes");
+        assertThat(Results.doubtsOf(at("joined", confirmed + 6))).isEmpty();
+        assertThat(Results.doubtsOf(at("reader", confirmed + 13))).containsExactly("restored_table homes");
+        assertThat(Results.doubtsOf(at("reader", confirmed + 15))).isEmpty();
+    }
+
+    /** Each restarted node may be elected before it has joined. */
+    @Test
+    void faultsThatAMajoritySurvivesLeaveNone() {
+        start();
+        long from = now();
+        for (int turn = 0; turn < 6; turn++) {
+            grid.upset(grid.cluster.indexOf(grid.cluster.status(0).controller()), 1 + turn % 3, turn / 3);
+        }
+
+        assertThat(grid.results("reader", from, now() - 6))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of());
+    }
+
+    private void start() {
+        grid.declare("ahead: 2s");
+        goLive();
+    }
+
+    private void startWithOutage() {
+        grid.declare("ahead: 2s");
+        grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT},"
+                + " key: [home, plug], time: ts, lateness: 3s, remember: 20s, " + HELD + "}}");
+        grid.steady = true;
+        goLive();
+    }
+
+    private void goLive() {
+        grid.apply(TASKS);
+        grid.goLive();
+        grid.run(20);
+    }
+
+    private JsonNode at(String task, long windowEnd) {
+        return grid.results(task, windowEnd, windowEnd).getFirst();
+    }
+
+    private long now() {
+        return grid.simulation.nowMs() / 1000;
+    }
+}

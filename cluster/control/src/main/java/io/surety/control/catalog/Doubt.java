@@ -1,0 +1,78 @@
+package io.surety.control.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reason, other than a gap, why results may lack something. Roots write it into the headers that they decide while it is
+ * listed, so changing or ending it revises no label.
+ *
+ * @param subject the id of the stream, or of the task, whose rows are in doubt
+ * @param from with {@code to}, the time [from, to) that a label names, in epoch seconds
+ * @param through the last slide whose rows are in doubt; null until that is known
+ * @param awaited whether the stream's {@code outage} may yet fill these seconds
+ * @param version of the control state that raised it
+ */
+public record Doubt(
+        long subject,
+        Cause cause,
+        long from,
+        long to,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long through,
+        boolean awaited,
+        long version) {
+    /** The names are stored, and labels show them. */
+    public enum Cause {
+        /** A table has gone back, and any later join may lack a change. */
+        RESTORED_TABLE,
+        /** Lost control nodes may have published another result for the slide. */
+        DECIDED_AGAIN,
+        /** All control nodes were stopped. Nothing shows that their disks have not gone back meanwhile. */
+        STOP,
+        /** Surety 0.3.0 made the rows, in a way in which it could go wrong. */
+        MISCOUNTED;
+
+        public String wireName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        /** Whether its subject is a stream or table that a user can confirm. */
+        public boolean isOfASource() {
+            return this == RESTORED_TABLE || this == STOP;
+        }
+    }
+
+    /** The last window_end that it touches, of a task with such a window. */
+    public long lastResult(long windowSeconds) {
+        if (through == null) {
+            return Long.MAX_VALUE;
+        }
+        return cause == Cause.DECIDED_AGAIN ? through : through + windowSeconds - 1;
+    }
+
+    /** Whether its stream still holds all its seconds for their backlog. A second's margin covers the partitions' clocks. */
+    public boolean isAwaitedAt(ClusterMap map, long nowMs) {
+        return awaited
+                && map.stream(subject)
+                        .map(stream -> stream.definition().outage())
+                        .filter(outage -> nowMs < from * 1000 + outage.latenessMs())
+                        .isPresent();
+    }
+
+    Doubt endingAt(@Nullable Long newThrough) {
+        return new Doubt(subject, cause, from, to, newThrough, awaited, version);
+    }
+
+    /** One that covers both. */
+    Doubt joinedWith(Doubt later) {
+        return new Doubt(
+                subject,
+                cause,
+                Math.min(from, later.from),
+                Math.max(to, later.to),
+                through == null || later.through == null ? null : Long.valueOf(Math.max(through, later.through)),
+                awaited && later.awaited,
+                later.version);
+    }
+}

@@ -1,0 +1,72 @@
+package io.surety.cluster.root;
+
+import io.surety.control.InputFlaw;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Doubt;
+import io.surety.control.catalog.GlobalWindow;
+import io.surety.control.catalog.Graph;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.controller.ControlReplica;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The listed doubts that touch one task's results, other than through the labels of those that it reads. */
+final class OwnDoubts {
+    private final ControlReplica control;
+    private final long taskId;
+    private final long windowSeconds;
+    private final Set<Long> read;
+    private long mapVersion = -1;
+    private List<Doubt> listed = List.of();
+
+    OwnDoubts(ControlReplica control, TaskEntry task) {
+        this.control = control;
+        taskId = task.id();
+        windowSeconds = GlobalWindow.longestSeconds(task.plan());
+        Graph graph = new Graph(control.state().map());
+        read = Stream.concat(
+                        graph.streamsRead(task).stream().map(StreamEntry::id),
+                        graph.tasksRead(task).stream().map(TaskEntry::id))
+                .collect(Collectors.toSet());
+    }
+
+    /** The slides after which a doubt begins or ends. */
+    LongStream edges() {
+        return listed().stream().flatMapToLong(doubt -> LongStream.of(doubt.from(), doubt.lastResult(windowSeconds)));
+    }
+
+    /** Each holds only for this slide, so that the next root asks the list again. */
+    Stream<InputFlaw> at(long slide) {
+        ClusterMap map = control.state().map();
+        return listed().stream()
+                .filter(doubt -> doubt.from() < slide && slide <= doubt.lastResult(windowSeconds))
+                .filter(doubt -> !doubt.isAwaitedAt(map, control.bestTimeMs()))
+                .map(doubt -> new InputFlaw(
+                        "",
+                        new InputFlaw.Doubted(doubt.cause(), sourceOf(doubt, map), doubt.from(), doubt.to()),
+                        slide));
+    }
+
+    private static String sourceOf(Doubt doubt, ClusterMap map) {
+        return doubt.cause().isOfASource()
+                ? map.stream(doubt.subject()).orElseThrow().name()
+                : "";
+    }
+
+    private List<Doubt> listed() {
+        ClusterMap map = control.state().map();
+        if (map.version() != mapVersion) {
+            mapVersion = map.version();
+            listed = map.backups().doubts().stream()
+                    .filter(doubt -> doubt.cause() == Doubt.Cause.DECIDED_AGAIN
+                            ? doubt.subject() == taskId
+                            : read.contains(doubt.subject()))
+                    .toList();
+        }
+        return listed;
+    }
+}
