@@ -4,11 +4,13 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
-import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,44 +77,58 @@ record CsvHeader(List<String> names, int[] columnOfField, int namedFields) {
         return text.chars().filter(each -> each == wanted).count();
     }
 
-    /** One that gives every field comes before one that gives only an older sender's. */
+    /**
+     * Of those that give enough fields, if only for an older sender, the one that leaves the others in texts. A count alone
+     * cannot tell, since a text may hold any number of them.
+     */
     private static char separatorOfRow(String row, TextOptions options, RowBuilder rows) {
         int all = options.columns().size();
-        for (int fewest : new int[] {all, fieldsOfOldestSender(options.columns(), rows)}) {
-            LongPredicate enough = count -> count >= Math.max(1, fewest - 1) && count < all;
-            boolean atCommas = enough.test(count(row, ','));
-            for (char other : OTHER_SEPARATORS) {
-                if (other != ' '
-                        && enough.test(count(row, other))
-                        && (!atCommas || commasAreDecimal(row, other, options, rows))) {
-                    return other;
-                }
-            }
-        }
-        return ',';
-    }
-
-    /** For a row that gives the right number of fields at its commas, and at another separator too. */
-    private static boolean commasAreDecimal(String row, char other, TextOptions options, RowBuilder rows) {
-        if (options.decimalMark() != TextOptions.DecimalMark.UNSTATED) {
-            return options.decimalMark() == TextOptions.DecimalMark.COMMA;
-        } else if (Arrays.stream(row.split(Pattern.quote(String.valueOf(other)), -1))
-                .anyMatch(field ->
-                        field.contains(",") && !DECIMAL_COMMA.matcher(field).matches())) {
-            return false;
-        }
-        String[] atCommas = row.split(",", -1);
-        for (int field = 0; field < atCommas.length; field++) {
-            if (atCommas[field].strip().indexOf(other) >= 0
-                    && !rows.takesAnyText(options.columns().get(field))) {
-                return true;
-            }
+        int fewest = Math.max(2, fieldsOfOldestSender(options.columns(), rows));
+        List<Character> enough = Stream.of(',', ';', '\t', '|')
+                .filter(each -> each != ',' || options.decimalMark() != TextOptions.DecimalMark.COMMA)
+                .filter(each -> count(row, each) + 1 >= fewest && count(row, each) < all)
+                .toList();
+        List<Character> fitting = enough.stream()
+                .filter(each ->
+                        enough.stream().allMatch(other -> mayLieInFields(other, split(row, each), options, rows)))
+                .toList();
+        if (fitting.size() < 2) {
+            return (fitting.isEmpty() ? enough : fitting)
+                    .stream()
+                            .max(Comparator.comparingLong(each -> count(row, each)))
+                            .orElse(',');
+        } else if (fitting.contains(',')
+                && count(row, ',') == all - 1
+                && fitting.stream().skip(1).allMatch(other -> hasCommaInText(split(row, other)))) {
+            // Among texts alone nothing could tell, and commas are the default.
+            return ',';
         }
         throw new SuretyException(
                 ErrorCode.BAD_REQUEST,
                 "the first row " + Excerpts.quoted(row) + " " + Chunk.TWO_WAYS
-                        + ", since its comma may separate fields or be a decimal mark:"
+                        + ", since more than one mark may separate its fields:"
                         + " use the option separator, or put the text in quotes");
+    }
+
+    private static List<String> split(String row, char separator) {
+        return Stream.of(row.split(Pattern.quote(String.valueOf(separator)), -1))
+                .map(String::strip)
+                .toList();
+    }
+
+    private static boolean mayLieInFields(char mark, List<String> fields, TextOptions options, RowBuilder rows) {
+        boolean mayBeDecimal = mark == ',' && options.decimalMark() != TextOptions.DecimalMark.POINT;
+        return IntStream.range(0, fields.size())
+                .allMatch(field -> fields.get(field).indexOf(mark) < 0
+                        || rows.takesAnyText(options.columns().get(field))
+                        || (mayBeDecimal
+                                && DECIMAL_COMMA.matcher(fields.get(field)).matches()));
+    }
+
+    private static boolean hasCommaInText(List<String> fields) {
+        return fields.stream()
+                .anyMatch(field ->
+                        field.contains(",") && !DECIMAL_COMMA.matcher(field).matches());
     }
 
     private static int knownNames(String line, char separator, RowBuilder rows) {

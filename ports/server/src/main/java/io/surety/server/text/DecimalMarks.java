@@ -2,6 +2,7 @@ package io.surety.server.text;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.DecimalMark;
+import java.util.BitSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ final class DecimalMarks {
     private boolean hasComma;
     /** Times and keys are often written as text, in no locale, so they can only cast doubt. */
     private boolean valueShowsMark;
+
+    /** For a pipe, two bits for each column: whether a point, and a comma, was taken for its decimal mark. */
+    private @Nullable BitSet assumed;
+
+    private long assumptions;
 
     /** @param whole null if the text cannot be read ahead */
     DecimalMarks(DecimalMark stated, @Nullable Text whole, StreamSchema schema) {
@@ -118,12 +124,49 @@ final class DecimalMarks {
         } else if (unsurveyed != null) {
             survey(unsurveyed, column);
         }
+        return assume(mark, column) ? null : TWO_WAYS;
+    }
+
+    private boolean assume(char mark, int column) {
+        boolean decimal = isDecimal(mark, column);
+        if (decimal && assumed != null) {
+            assumed.set(2 * column + (mark == ',' ? 1 : 0));
+            assumptions++;
+        }
+        return decimal;
+    }
+
+    /** What all the numbers so far say of a mark that stands where one between thousands could. */
+    private boolean isDecimal(char mark, int column) {
+        if (commas) {
+            return !showsComma || showsMark[column];
+        }
         // Semicolons come from where points group.
         boolean likely = valueShowsMark || (!semicolons && !hasComma);
         // Each column has its own format, and one with three decimals gives them to every number.
         boolean decimal = showsMark[column] || (likely && !hasWhole[column]);
         boolean showsOther = mark == ',' ? showsPoint : showsComma;
-        return decimal && !showsOther ? null : TWO_WAYS;
+        return decimal && !showsOther;
+    }
+
+    /** Has it note which marks it takes for decimal ones, since a pipe's later numbers may say otherwise. */
+    DecimalMarks ofPipe() {
+        assumed = new BitSet();
+        return this;
+    }
+
+    /** How many of a pipe's numbers have been read by such an assumption. */
+    long assumptions() {
+        return assumptions;
+    }
+
+    boolean isContradicted() {
+        for (int bit = -1; assumed != null && (bit = assumed.nextSetBit(bit + 1)) >= 0; ) {
+            if (!isDecimal(bit % 2 == 0 ? '.' : ',', bit / 2)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A point is the decimal mark, unless quoted numbers show a comma to be, and nothing in its column shows otherwise. */
@@ -137,11 +180,12 @@ final class DecimalMarks {
         if (hasQuotes && !showsMark[column] && unsurveyed != null) {
             survey(unsurveyed, column);
         }
-        boolean doubt = showsComma && !showsMark[column];
         if (mark == '.') {
-            return doubt ? TWO_WAYS : null;
+            return !mayGroup || assume(mark, column) ? null : TWO_WAYS;
         }
-        return doubt ? HAS_COMMA + "; without that or decimal-point, the text " + Chunk.TWO_WAYS : HAS_COMMA;
+        return !isDecimal('.', column)
+                ? HAS_COMMA + "; without that or decimal-point, the text " + Chunk.TWO_WAYS
+                : HAS_COMMA;
     }
 
     /** Reads as far as could change what this column's marks mean. */

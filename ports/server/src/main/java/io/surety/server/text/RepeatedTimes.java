@@ -130,10 +130,14 @@ final class RepeatedTimes {
         };
         DecimalMarks marks = new DecimalMarks(options.decimalMark(), text, schema);
         text.survey(new RowBuilder(schema, options, 0, marks, follower), this::isFull);
-        if (isFull()) {
+        requireRoomFor(trails.size(), trails.size() + passages);
+    }
+
+    static void requireRoomFor(int keys, long entries) {
+        if (entries > MAX_ENTRIES) {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE,
-                    "the option repeated-hour cannot follow over " + trails.size()
+                    "the option repeated-hour cannot follow over " + keys
                             + " keys in this heap: send fewer keys at a time, or give the times offsets");
         }
     }

@@ -56,6 +56,7 @@ final class RowBuilder {
     private boolean reusesArrays;
     private int lastChunkRows;
     private boolean takesUndated;
+    private @Nullable PipeDoubts pipe;
     private long sequence;
     private long lastSequence;
     private ReadingBatch readings;
@@ -169,6 +170,12 @@ final class RowBuilder {
     /** Whether rows with no time get {@link Chunk#UNDATED}. */
     RowBuilder takingUndated(boolean takes) {
         takesUndated = takes;
+        return this;
+    }
+
+    /** Has {@link #end} fail at a row that contradicts how the earlier ones were read. */
+    RowBuilder ofPipe() {
+        pipe = new PipeDoubts(schema, options, marks);
         return this;
     }
 
@@ -399,6 +406,12 @@ final class RowBuilder {
                 : null;
         if (doubt != null) {
             fail(timeColumn, doubt);
+        }
+        if (pipe != null) {
+            pipe.checkMarks(lineOfRow[rows]);
+            if (problem == null && placer != null && parser.times.repeatMs() != 0) {
+                pipe.checkOrder(lineOfRow[rows], readings, reading);
+            }
         }
         if (problem != null) {
             readings.truncate(reading);

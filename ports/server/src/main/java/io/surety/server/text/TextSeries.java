@@ -32,10 +32,9 @@ public final class TextSeries {
     public TextReader open(int index, InputStream in) throws IOException {
         Text text = texts.get(index);
         DecimalMarks marks = new DecimalMarks(text.options().decimalMark(), text.live() ? null : text, schema);
-        return text.read(
-                in,
-                new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index))
-                        .takingUndated(takesUndated));
+        RowBuilder rows = new RowBuilder(schema, text.options(), text.bytes(), marks, placerOf(index))
+                .takingUndated(takesUndated);
+        return text.read(in, text.live() ? rows.ofPipe() : rows);
     }
 
     private RepeatedTimes.@Nullable Placer placerOf(int index) {

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
 class MisreadTextTest {
@@ -410,19 +409,22 @@ class MisreadTextTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a meter in good order writes the same bytes", withExceptions = AssertionError.class)
-    void anHourlyKeysSwappedRowsAreNotPlacedAnHourOff() throws IOException {
+    void anHourlyKeysSwappedRowsLookOrderedSoOnlyTheOptionPlacesThem() throws IOException {
+        String rows = "00:00=1 01:00=2 02:01=4 02:00=3 03:00=5";
+        assertThat(readAutumn(rows).invalid())
+                .hasSize(2)
+                .allMatch(run -> run.detail().contains("repeated-hour"));
+        texts.clear();
         order = RepeatedHour.OLDEST_FIRST;
-        // The row of 02:01 belongs to the second hour.
-        assertThat(timesInUtc(readAutumn("00:00=1 01:00=2 02:01=4 02:00=3 03:00=5")))
-                .doesNotContain("00:01");
+        assertThat(timesInUtc(readAutumn(rows))).containsExactly("22:00", "23:00", "00:01", "01:00", "02:00");
     }
 
     @Test
-    @ExpectedToFail(value = "the row is in order in either hour", withExceptions = AssertionError.class)
-    void aSparseKeysRowInTheRepeatedHourNeedsNoFurtherOption() throws IOException {
+    void aSparseKeysRowThatIsInOrderInEitherHourIsRefused() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        assertThat(readAutumn("00:07=1 00:31=2 02:24=3 05:48=4").invalid()).isEmpty();
+        assertThat(readAutumn("00:07=1 00:31=2 02:24=3 05:48=4").invalid())
+                .singleElement()
+                .matches(run -> run.first() == 2 && run.detail().contains("option doubtful-hour"));
     }
 
     @Test
@@ -564,24 +566,77 @@ class MisreadTextTest {
         assertThat(describe(read(CSV, "ts\tdevice\tload\n1\ta\t" + load))).containsPattern(expected + "\\b");
     }
 
-    @Test
-    void aPipeThatHasShownItsDecimalPointIsReadSoUntilItShowsAComma() throws IOException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ;    | 0.5 1.500 0,5 0.5 1.500   | line 4 contradicts | in line 3 a number
+            ;    | 0,5 1,500 2,500 7 0.5     | line 6 contradicts | in lines 3 to 4 a number
+            ;    | 0.5 1.500 1.234,5         | line 4 contradicts | in line 3 a number
+            `\t` | 1.500 2.250 950           | line 4 contradicts | in lines 2 to 3 a number
+            ,    | 1.500 7 "700,5"           | line 4 contradicts | in line 2 a number
+            """)
+    void aPipeStopsAtARowThatContradictsItsDecimalMark(char between, String loads, String where, String sent)
+            throws IOException {
         live = true;
-        assertThat(read(CSV, "ts;device;load\n1;a;0.5\n1;a;1.500\n1;a;0,5\n1;a;0.5\n1;a;1.500")
-                        .invalid())
-                .singleElement()
-                .matches(run -> run.first() == 4 && run.detail().contains(Chunk.TWO_WAYS));
+        TextReader reader = open(
+                CSV,
+                new ByteArrayInputStream(
+                        textOf(between, List.of(loads.split(" "))).getBytes(UTF_8)));
+        assertThatThrownBy(() -> reader.read(100)).hasMessageContainingAll(where, sent, "decimal-comma");
+        assertThat(reader.takeFinished().rows() + 2).asString().isEqualTo(where.split(" ", -1)[1]);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a pipe's row is sent before the later ones are seen",
-            withExceptions = AssertionError.class)
-    void aPipeIsReadAsTheSameFileIs() throws IOException {
-        String text = "ts;device;load\n1;a;0.5\n1;a;1.500\n1;a;0,5\n";
-        int ofFile = read(CSV, text).readings().size();
+    void aPipeThatDoesNotStopSavesOnlyWhatTheSameFileDoes() throws IOException {
+        List<String> forms = List.of("0.5", "1.500", "\"0,5\"", "\"1,500\"", "950", "\"1.234,5\"", "oops");
+        Random random = new Random(1);
+        for (int round = 0; round < 2000; round++) {
+            String text = textOf(
+                    ",;\t".charAt(round % 3),
+                    random.ints(1 + random.nextInt(4), 0, forms.size())
+                            .mapToObj(forms::get)
+                            .toList());
+            texts.clear();
+            live = false;
+            Map<Integer, Long> ofFile = loadsByRow(read(CSV, text));
+            live = true;
+            try {
+                assertThat(loadsByRow(read(CSV, text)).entrySet()).as(text).isSubsetOf(ofFile.entrySet());
+            } catch (SuretyException stop) {
+                assertThat(stop).hasMessageContaining("contradicts the decimal mark");
+            }
+        }
+    }
+
+    private static Map<Integer, Long> loadsByRow(Chunk chunk) {
+        return IntStream.range(0, chunk.readings().size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        row -> chunk.rowOfReading()[row],
+                        row -> chunk.readings().longs(2)[row]));
+    }
+
+    private static String textOf(char between, List<String> loads) {
+        return loads.stream()
+                .map(load -> "1" + between + "a" + between + load + "\n")
+                .collect(Collectors.joining("", HEADER.replace(',', between), ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OLDEST_FIRST, SECOND, 01:50=1 02:10=2 02:40=3 02:10=4, lines 3 to 4 a time",
+        "OLDEST_FIRST, FIRST, 00:00=1 01:00=1 02:00=1 02:00=1, line 4 a time",
+        "NEWEST_FIRST, FIRST, 03:10=1 02:40=2 02:10=3 02:40=4, lines 3 to 4 a time"
+    })
+    void aPipeStopsAtARowThatContradictsItsOrder(RepeatedHour stated, DoubtfulHour hour, String rows, String sent)
+            throws IOException {
         live = true;
-        assertThat(read(CSV, text).readings().size()).isEqualTo(ofFile);
+        order = stated;
+        doubtfulHour = hour;
+        assertThat(readAutumn(rows.substring(0, rows.lastIndexOf(' ')))
+                        .readings()
+                        .size())
+                .isEqualTo(3);
+        assertThatThrownBy(() -> readAutumn(rows)).hasMessageContainingAll("line 5 contradicts", sent);
     }
 
     @ParameterizedTest

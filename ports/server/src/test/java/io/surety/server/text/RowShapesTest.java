@@ -4,6 +4,7 @@ import static io.surety.server.text.TextReader.Format.CSV;
 import static io.surety.server.text.TextReader.Format.NDJSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -134,6 +135,23 @@ class RowShapesTest {
         manifest = STREAM.formatted(", volts: BIGINT NULL", "").replace("id: BIGINT", "id: VARCHAR");
         columns = List.of("ts", "id", "load", "volts");
         assertThat(read(CSV, row + "\n")).containsExactly("41500 230");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,a|b|c|d,41.5", "1;a|b|c|d;41.5", "1|a,b,c,d|41.5", "1|a;b;c;d|41,5", "1,a;b;c;d,41.5"})
+    void butNotOneThatLiesInAnOlderSendersText(String row) throws IOException {
+        manifest = STREAM.formatted(", volts: BIGINT NULL", "").replace("id: BIGINT", "id: VARCHAR");
+        columns = List.of("ts", "id", "load", "volts");
+        assertThat(read(CSV, row + "\n")).containsExactly("41500 null");
+    }
+
+    /** It is the plug a|1|2 with 5 W, or the plug a with 1 W at 2.5 V. */
+    @Test
+    void anOlderSendersRowThatAlsoReadsAsANewerOnesIsRefused() {
+        manifest = STREAM.formatted(", volts: 'DECIMAL(9,3) NULL'", "").replace("id: BIGINT", "id: VARCHAR");
+        columns = List.of("id", "load", "volts");
+        constants = Map.of("ts", "1");
+        assertThatThrownBy(() -> read(CSV, "a|1|2,5\n")).hasMessageContainingAll(Chunk.TWO_WAYS, "option separator");
     }
 
     @ParameterizedTest

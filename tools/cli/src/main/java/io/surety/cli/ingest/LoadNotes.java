@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class LoadNotes implements Closeable {
     private final Path directory;
     private final Consumer<String> warnings;
     private final CRC32C batches = new CRC32C();
+    private final LastRows lastRows;
     private NotesHead head;
     private @Nullable FileChannel file;
     private long endBytes;
@@ -65,6 +67,7 @@ final class LoadNotes implements Closeable {
         this.warnings = warnings;
         head = new NotesHead(new SecureRandom().nextLong() >>> 1, clock.nowMs(), 0, Period.NONE, clock.loads());
         endBytes = head.bytes();
+        lastRows = new LastRows(directory, head.id());
     }
 
     /** Of a row's values alone, so that it is found whatever file or batch it comes in. */
@@ -129,6 +132,10 @@ final class LoadNotes implements Closeable {
             write(out.putInt(2 * Long.BYTES, rows), endBytes);
             endBytes += out.limit();
             batches.update(out.rewind());
+            keep(() -> lastRows.add(
+                    verdicts.refused() == 0
+                            ? batch
+                            : batch.select(row -> !verdicts.of(row).refused())));
         }
     }
 
@@ -143,6 +150,7 @@ final class LoadNotes implements Closeable {
         writeHead();
         call.make(new ClockMove.Progress(head.id(), endBytes));
         setHead(head.with(endBytes, Period.NONE));
+        keep(lastRows::clear);
     }
 
     private void setHead(NotesHead next) {
@@ -159,13 +167,22 @@ final class LoadNotes implements Closeable {
 
     private void write(ByteBuffer bytes, long position) {
         bytes.flip();
-        try {
-            while (!broken && bytes.hasRemaining()) {
+        keep(() -> {
+            while (bytes.hasRemaining()) {
                 if (file == null) {
                     Files.createDirectories(directory);
                     file = FileChannel.open(directory.resolve(head.id() + SUFFIX), CREATE_NEW, WRITE);
                 }
                 file.write(bytes, position + bytes.position());
+            }
+        });
+    }
+
+    /** A load goes on without its notes. */
+    private void keep(IORunnable write) {
+        try {
+            if (!broken) {
+                write.run();
             }
         } catch (IOException e) {
             broken = true;

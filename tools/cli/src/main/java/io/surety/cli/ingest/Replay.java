@@ -102,7 +102,8 @@ public final class Replay implements Load {
         if (clock.now() == null) {
             checkStart(span);
         }
-        try (ClockDriver driver = new ClockDriver(schema, clock, span, destination, report, settings)) {
+        ClockState settled = LastRows.settleAll(clock, schema, destination, settings);
+        try (ClockDriver driver = new ClockDriver(schema, settled, span, destination, report, settings)) {
             sorter.drainTo(driver);
             driver.finish();
         }

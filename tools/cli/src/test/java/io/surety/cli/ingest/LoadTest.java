@@ -2,7 +2,6 @@ package io.surety.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,7 +54,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadTest {
     static final StreamSchema SCHEMA = schema(10_000);
@@ -572,9 +570,21 @@ class LoadTest {
                 .contains("40 skipped");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"log", "another-cluster"})
-    void soDoesOneWhoseLoadDiedBeforeItsNextCall(String notesAfterRestore) throws IOException, InterruptedException {
+    @Test
+    void soDoesOneWhoseLoadDiedBeforeItsNextCall() throws IOException, InterruptedException {
+        assertThat(loadAgainAfterALastRowIsLost("another-cluster"))
+                .startsWith("0 saved, 20 duplicate, 39 refused")
+                .contains("1 skipped");
+        assertThat(stream.saved).hasSize(20 + 60);
+    }
+
+    @Test
+    void aLastRowThatOlderDisksLackIsSavedAgainBeforeTheClockMoves() throws IOException, InterruptedException {
+        assertThat(loadAgainAfterALastRowIsLost("log")).startsWith("0 saved, 21 duplicate, 39 refused");
+        assertThat(stream.saved).hasSize(21 + 60).contains(new Reading((START + 20 * 60) * 1000, "a", 1000));
+    }
+
+    private String loadAgainAfterALastRowIsLost(String notesAfterRestore) throws IOException, InterruptedException {
         List<Runnable> backups = new ArrayList<>();
         stream.beforeSend = () -> backups.add(stream.backUp());
         stream.movesBeforeALostOne = 21;
@@ -584,9 +594,7 @@ class LoadTest {
         notesName = notesAfterRestore;
         replay(hour(1));
         skipOld = true;
-        assertThat(replay(hour(0)))
-                .startsWith("0 saved, 20 duplicate, 39 refused")
-                .contains("1 skipped");
+        return replay(hour(0));
     }
 
     @Test
@@ -595,7 +603,6 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the nodes may have started on older disks", withExceptions = IllegalStateException.class)
     void soItIsAfterAllNodesRestart() throws IOException, InterruptedException {
         assertKilledLoadIsKnownAfter(() -> stream.clock = stream.clock.interrupted());
     }
@@ -815,11 +822,10 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the clock has passed the row's second", withExceptions = AssertionError.class)
-    void aReplaysInvalidRowCanBeCorrected() throws IOException, InterruptedException {
-        replay(file(Stream.of(0L, 100L, 200L)) + (START + 150) + ",a,oops\n");
-        assertThatCode(() -> assertThat(replay(file(Stream.of(150L)))).startsWith("1 saved"))
-                .doesNotThrowAnyException();
+    void aReplaysInvalidRowIsLateOnceCorrected() throws IOException, InterruptedException {
+        assertThat(replay(file(Stream.of(0L, 100L, 200L)) + (START + 150) + ",a,oops\n"))
+                .contains("1 invalid");
+        assertThat(replay(file(Stream.of(150L)))).startsWith("0 saved").contains("1 late");
     }
 
     @Test

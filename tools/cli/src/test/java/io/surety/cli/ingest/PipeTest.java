@@ -165,9 +165,6 @@ class PipeTest {
 
     private void read(Format format, InputStream pipe, LiveGzip.Overdue overdue)
             throws IOException, InterruptedException {
-        InputStream before = System.in;
-        System.setIn(pipe);
-        Text text = new Text(format, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
         Load load = new Load() {
             @Override
             public void add(int file, Chunk chunk) {
@@ -189,6 +186,16 @@ class PipeTest {
             public void close() {}
         };
         try (Inputs inputs = new Inputs(directory, overdue)) {
+            read(format, pipe, inputs, load);
+        }
+    }
+
+    static void read(Format format, InputStream pipe, Inputs inputs, Load load)
+            throws IOException, InterruptedException {
+        InputStream before = System.in;
+        System.setIn(pipe);
+        Text text = new Text(format, InputStream::nullInputStream, 0, TextOptions.DEFAULTS, true);
+        try {
             inputs.read(
                     0,
                     new Source("-"),
