@@ -17,6 +17,8 @@ class JoinedGlobalsTest {
             WITH loads AS (SELECT window_end, home, MAX(a) AS own FROM WINDOW GROUP BY window_end, home), \
             fleet AS (SELECT window_end, MEDIAN(a) AS m, COUNT(*) AS n FROM WINDOW GROUP BY window_end) \
             SELECT l.home FROM loads AS l\s""".replace("WINDOW", "TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)");
+    private static final String OF_ROWS =
+            QUERY.replaceFirst("MEDIAN.*?SECOND\\)", "AVG(own) AS m, COUNT(*) AS n FROM loads");
     private static final String FLEET = " JOIN fleet AS f ON f.window_end = l.window_end";
     private static final String TABLE = " LEFT JOIN homes FOR SYSTEM_TIME AS OF l.window_end AS h ON l.home = h.home";
 
@@ -25,9 +27,12 @@ class JoinedGlobalsTest {
     @ParameterizedTest
     @ValueSource(strings = {FLEET + TABLE + " WHERE own > m", TABLE + FLEET, FLEET + " AND own > m + 1000" + TABLE})
     void whateverItsPlaceAndEvenWithNoRows(String joins) {
+        List<String> queries = List.of(QUERY, QUERY.replace("COUNT(*)", "COUNT(DISTINCT a)"), OF_ROWS);
         grid.declare("partitions: 3");
-        add("plain", QUERY + FLEET);
-        add("joined", QUERY + joins);
+        for (int query = 0; query < queries.size(); query++) {
+            add("plain" + query, queries.get(query) + FLEET);
+            add("joined" + query, queries.get(query) + joins);
+        }
         grid.goLive();
         grid.run(10);
         for (int node = 0; node < 3; node++) {
@@ -37,10 +42,12 @@ class JoinedGlobalsTest {
         grid.run(30);
 
         long last = grid.simulation.nowMs() / 1000 - 10;
-        assertThat(globals("joined", last))
-                .isEqualTo(globals("plain", last))
-                .anyMatch(line -> line.contains("null"))
-                .anyMatch(line -> !line.contains("null"));
+        for (int query = 0; query < queries.size(); query++) {
+            assertThat(globals("joined" + query, last))
+                    .isEqualTo(globals("plain" + query, last))
+                    .anyMatch(line -> line.contains("null"))
+                    .anyMatch(line -> !line.contains("null"));
+        }
     }
 
     @ParameterizedTest
@@ -52,6 +59,11 @@ class JoinedGlobalsTest {
             })
     void anUnreadGlobalThatDividesByZeroFailsNothing(String joins) {
         assertFailsNothing("SUM(100 / plug)", joins);
+    }
+
+    @Test
+    void norDoesOneThatIsCountedFromRows() {
+        assertFailsNothing("COUNT(DISTINCT 100 / plug)", FLEET + TABLE);
     }
 
     @Test

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name stands for its definition, whether it is a task's, a subquery's or a YAML anchor's. */
 class NamesTest {
@@ -92,9 +91,6 @@ class NamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an inner task's root does not know the summaries of its rows",
-            withExceptions = AssertionError.class)
     void aSummaryOfRowsIsStillNamedAfterAFurtherJoin() {
         String sql =
                 "WITH l AS (%s) SELECT home FROM l JOIN (SELECT window_end, AVG(own) AS m FROM l GROUP BY window_end) USING (window_end) JOIN peak USING (window_end, home) WHERE own > m"
@@ -109,7 +105,6 @@ class NamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it is counted from rows, like a summary of them", withExceptions = AssertionError.class)
     void aDistinctCountIsStillNamedAfterAFurtherJoin() {
         requireNamedAfterAFurtherJoin("COUNT(DISTINCT load)");
     }

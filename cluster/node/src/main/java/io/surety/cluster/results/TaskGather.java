@@ -3,6 +3,7 @@ package io.surety.cluster.results;
 import io.surety.cluster.services.FailedSlides;
 import io.surety.cluster.services.GatherCalls;
 import io.surety.cluster.services.NodeServices;
+import io.surety.cluster.services.Summarised;
 import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -15,9 +16,11 @@ import io.surety.operators.graph.Output;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +38,13 @@ final class TaskGather implements Operator {
     private final Waiters waiters;
     private final Grant grant;
     private final List<FailedSlides> failures = new ArrayList<>();
+    private final List<Summarised> summaries = new ArrayList<>();
+    private final boolean passesOnSummaries;
 
-    /** Failures are known in (decided, through]. */
+    /** A root has had the results up to here. */
+    private long taken = Long.MIN_VALUE;
+
+    /** Failures and summaries are known in (decided, through]. */
     private long decided;
 
     private long through;
@@ -57,20 +65,25 @@ final class TaskGather implements Operator {
         this.decided = task.start();
         this.through = decided;
         this.wanted = decided;
+        this.passesOnSummaries = Upstream.isInner(task.name())
+                && task.plan().gather().shown().stream()
+                        .anyMatch(shown -> shown.readsPast(task.plan().globals().size()));
     }
 
     /** A copy that is behind goes straight to the newest decided result, to be ready for the next. */
     void keepUpWith(long newlyDecided) {
         decided = Math.max(decided, newlyDecided);
         failures.removeIf(run -> run.through() <= decided);
+        summaries.removeIf(run -> run.through() <= decided);
         through = Math.max(through, task.resultThrough(decided) - 1);
         wanted = Math.max(wanted, decided);
     }
 
     CompletableFuture<GatherCalls.Gathered> gather(GatherCalls.Request request) {
         wanted = Math.max(wanted, request.through());
-        wake.run();
         long after = request.after();
+        taken = Math.max(taken, after);
+        wake.run();
         return waiters.await(Feed.WAIT_MS, "the result after slide " + after, () -> {
             if (stopped || after < decided) {
                 throw SuretyException.unavailable("this node has moved on");
@@ -81,6 +94,9 @@ final class TaskGather implements Operator {
                     : new GatherCalls.Gathered(
                             through,
                             failures.stream()
+                                    .filter(run -> run.through() > after)
+                                    .toList(),
+                            summaries.stream()
                                     .filter(run -> run.through() > after)
                                     .toList());
         });
@@ -93,7 +109,8 @@ final class TaskGather implements Operator {
             return false;
         }
         rows = Objects.requireNonNullElseGet(rows, this::newRows);
-        boolean more = merge(rows, stream);
+        int surplus = summaries.size() - Summarised.MOST_AHEAD;
+        boolean more = (surplus < 0 || summaries.get(surplus).through() <= taken) && merge(rows, stream);
         waiters.wake();
         return more;
     }
@@ -145,6 +162,10 @@ final class TaskGather implements Operator {
         through = Math.clamp(input.nextPossibleChange() - 1, windowEnd, wanted);
         if (failure != null) {
             new FailedSlides(task.resultThrough(windowEnd - 1), through, failure).appendTo(failures);
+        }
+        if (passesOnSummaries) {
+            new Summarised(through, failure == null ? input.view().settledSummaries() : new TreeMap<>())
+                    .appendTo(summaries);
         }
     }
 }

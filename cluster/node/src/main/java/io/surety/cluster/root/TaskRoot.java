@@ -181,7 +181,9 @@ final class TaskRoot {
         Milestone.ROWS_COMPLETE.passed(services.links(), FeedId.results(taskId), complete);
         long made = inputs.alikeThrough(
                 resultsThrough(),
-                task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete);
+                task.plan().gathersAcrossPartitions()
+                        ? gather.alikeThrough(oldestResult, gather.advance(resultsThrough(), complete))
+                        : complete);
         if (made == resultsThrough()) {
             if (stream.hasCeilingAt(oldestResult)) {
                 keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
@@ -297,13 +299,15 @@ final class TaskRoot {
     }
 
     private ControlMachine.Decision headersUpTo(long through, @Nullable Tally tally) {
-        List<InputFlaw> flaws = inputs.at(through);
+        List<InputFlaw> flaws = new ArrayList<>(inputs.at(through));
         WithheldInputs ofInputs = WithheldInputs.among(flaws);
         Predicate<HashRange> withheld =
                 keys -> (tally != null && tally.coverage().withholds(keys)) || ofInputs.withhold(keys);
-        List<FailedSlides> failures = task().plan().gathersAcrossPartitions() && !withheld.test(HashRange.ALL)
-                ? gather.failures()
-                : rows.failures(withheld);
+        boolean gathered = task().plan().gathersAcrossPartitions() && !withheld.test(HashRange.ALL);
+        List<FailedSlides> failures = gathered ? gather.failures() : rows.failures(withheld);
+        if (gathered) {
+            gather.summariesAt(task().resultAfter(resultsThrough()), through).forEach(flaws::add);
+        }
         return new ControlMachine.Decision(
                 FeedId.results(taskId),
                 keeper.label(

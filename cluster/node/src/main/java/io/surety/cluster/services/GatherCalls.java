@@ -10,8 +10,8 @@ public final class GatherCalls {
     /** Asks for the results past {@code after} to be made. Every partition has its rows up to {@code through}. */
     public record Request(long taskId, long after, long through) {}
 
-    /** How far they have been made, and which of them fail. */
-    public record Gathered(long through, List<FailedSlides> failures) {}
+    /** How far they have been made, which of them fail, and what an inner task passes on. */
+    public record Gathered(long through, List<FailedSlides> failures, List<Summarised> summaries) {}
 
     public static final Method<Request, Gathered> GATHER = new Method<>(
             "gather",
@@ -22,8 +22,11 @@ public final class GatherCalls {
                             .putSigned(request.through),
                     in -> new Request(in.getVarint(), in.getSigned(), in.getSigned())),
             new Codec<>(
-                    (out, gathered) -> FailedSlides.LIST.write(out.putSigned(gathered.through), gathered.failures),
-                    in -> new Gathered(in.getSigned(), FailedSlides.LIST.read(in))));
+                    (out, gathered) -> {
+                        FailedSlides.LIST.write(out.putSigned(gathered.through), gathered.failures);
+                        Summarised.LIST.write(out, gathered.summaries);
+                    },
+                    in -> new Gathered(in.getSigned(), FailedSlides.LIST.read(in), Summarised.LIST.read(in))));
 
     private GatherCalls() {}
 }

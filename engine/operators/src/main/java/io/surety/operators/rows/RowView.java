@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -211,6 +212,13 @@ public final class RowView {
     /** The settled result's rows, in key order. */
     public List<Row> settledRows() {
         return rows.rows();
+    }
+
+    /** Those of the settled result's {@code globals} that are counted from rows. It must not have failed. */
+    public SortedMap<String, String> settledSummaries() {
+        SortedMap<String, String> values = new TreeMap<>(ShownGlobals.of(plan.gather(), scalars));
+        values.keySet().removeAll(ShownGlobals.of(plan.gather(), ofGlobals).keySet());
+        return values;
     }
 
     /** Some of its rows as {@link FlatRows}. */

@@ -12,10 +12,13 @@ public final class ShownGlobals {
 
     private ShownGlobals() {}
 
-    /** By name, as JSON. Those of inner tasks are null here. */
+    /** By name, as JSON. Those of inner tasks are null here, and those whose summaries the scalars lack are left out. */
     public static Map<String, String> of(Gather gather, Scalars scalars) {
         Map<String, String> values = new LinkedHashMap<>();
         for (Gather.Shown shown : gather.shown()) {
+            if (shown.readsPast(scalars.globals().size())) {
+                continue;
+            }
             Vector value = scalars.evaluate(shown.value());
             StringBuilder text = new StringBuilder();
             if (!value.hasValue(0)) {

@@ -35,6 +35,11 @@ public record Gather(List<Summary> summaries, Branch rows, List<Column> keys, Li
             return new Shown(name, Expression.Literal.ofNull(value.type()));
         }
 
+        /** Whether it reads a global past the first so many, as a summary's column is past the plan's own. */
+        public boolean readsPast(int globals) {
+            return value.contains(part -> part instanceof Expression.Global global && global.index() >= globals);
+        }
+
         public boolean comesFromInnerTask() {
             return value instanceof Expression.Literal;
         }

@@ -254,20 +254,13 @@ final class QueryBinder {
                 List<Field> shown = shownOver.computeIfAbsent(relation.frame(), _ -> new ArrayList<>());
                 Expression guarded = Expression.when(relation.guard(), value);
                 shown.add(new Field(unusedName(shown, field.name(), alias), guarded));
-                // Only the readers of rows know their summaries, so a root cannot pass those on.
-                if (!guarded.contains(part -> part instanceof Expression.Global global
-                        && !relations.globals.get(global.index()).fromCounts())) {
-                    String name = unusedName(
-                            relations.toPassOn.values().stream()
-                                    .flatMap(List::stream)
-                                    .toList(),
-                            field.name(),
-                            alias);
-                    relations
-                            .toPassOn
-                            .computeIfAbsent(relation.frame(), _ -> new ArrayList<>())
-                            .add(new Field(name, guarded));
-                }
+                List<Field> passed = relations.toPassOn.values().stream()
+                        .flatMap(List::stream)
+                        .toList();
+                relations
+                        .toPassOn
+                        .computeIfAbsent(relation.frame(), _ -> new ArrayList<>())
+                        .add(new Field(unusedName(passed, field.name(), alias), guarded));
             }
         }
     }
