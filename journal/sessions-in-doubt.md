@@ -21,7 +21,7 @@ A message that was guessed at stays marked until its release. Clearing the mark 
 
 ## A message that the survivor never saw
 
-After a removal that gives up most replicas, a resend may match nothing. The first design kept flagged messages on each client's first connection afterwards. That connection can break before the resend, and the survivor may have no session in which to note it. So the group keeps every flagged message that matches nothing, for as long as a session can last. Those are rare, since only a broken connection makes one.
+After a removal that gives up most replicas, a resend may match nothing. The first design kept flagged messages on each client's first connection afterwards. That connection can break before the resend, and the survivor may have no session in which to note it. So the group keeps every flagged message that matches nothing, for as long as a session can last. Those are rare, since only a broken connection makes one. A restored cluster does the same, since a backup has readings and no sessions.
 
 ## Tokens
 
@@ -34,6 +34,8 @@ The first command in the new format merges each client's sessions, and puts them
 **Cost.** Any token that may send can take over a device's persistent session. It could already send that device's readings. After each start of all nodes, the messages in flight are listed as kept, though their count is right. They share the 256 MiB of refused readings, which hold some millions. A return to copies without `seal.broken`, which the seal often noticed, now keeps an equal new reading without counting it.
 
 **Check.** `checks/models/mqtt-session.pml` has tokens, stops, returns, lost replicas and a full space. Each acknowledged pulse counts once or is kept. It fails with a session for each token, with an old session trusted, with only the first match kept, and with only matches kept.
+
+On three real nodes with tokens, 0.3.1 left pulses unreleased under two ingest tokens and the admin's. After the upgrade each resend counted once and was kept, and so it was after a kill of all nodes and a move of every directory. After a return to copies, a new pulse was kept, and counted if one node had `seal.broken`.
 
 ## What stays
 

@@ -478,6 +478,22 @@ class SessionGroupsTest {
     }
 
     @Test
+    void itKeepsAResendWhoseReadingTheBackupMayHave() {
+        cluster.simulation()
+                .await(cluster.gateway(0).apply(LiveCluster.manifest("clock: wall", "t priority: 0"), false));
+        cluster.simulation().runFor(5_000);
+        assertThat(publish(1, false)).isEqualTo(Fate.COUNTED);
+        BackupMachine operator = new BackupMachine(cluster.simulation());
+        operator.backUp(cluster);
+        IntStream.range(0, cluster.size()).forEach(node -> cluster.machine(node).kill());
+        cluster = operator.restore(3);
+        groups = cluster.simulation().await(cluster.gateway(0).sessions().groups(true));
+
+        assertThat(publish(1, true)).isEqualTo(Fate.COUNTED_AND_KEPT);
+        assertThat(publish(2, false)).isEqualTo(Fate.COUNTED);
+    }
+
+    @Test
     void theyLearnWhatBecameOfAnUnansweredMessageBeforeItsPartitionsForget() {
         Simulation simulation = cluster.simulation();
         simulation.await(cluster.gateway(0)

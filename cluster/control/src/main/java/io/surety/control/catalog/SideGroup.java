@@ -61,6 +61,10 @@ public record SideGroup(
             draft.putSessions(IntStream.range(0, placements.size())
                     .mapToObj(index -> new SideGroup(SESSIONS + index, draft.version(), placements.get(index)))
                     .toList());
+            if (!map.backups().gaps().isEmpty()) {
+                // A backup has the readings of messages that were in flight, and not their sessions.
+                note(draft, Setback.LOSS, _ -> true);
+            }
             draft.record("placed the MQTT sessions", "a mapping has time: arrival");
         }
     }

@@ -58,7 +58,21 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
         Message message = visit.publication().message;
         Keeping.Worth worth = visit.mayBeSentAgain() ? Keeping.Worth.READING : Keeping.Worth.LITTLE;
         return keep(message, Topics.streamNamedBy(message.topic()), doubt.document(), worth)
-                .handle((_, thrown) -> thrown == null ? outcome : new Outcome(outcome.refusals, false, false));
+                .handle((_, thrown) -> {
+                    if (thrown == null || !visit.mayBeSentAgain()) {
+                        return outcome;
+                    }
+                    moveOnUnlessFull(thrown);
+                    return new Outcome(outcome.refusals, false, false);
+                });
+    }
+
+    /** Another node may do better at once, but room comes no sooner there. */
+    private static void moveOnUnlessFull(Throwable notKept) {
+        SuretyException failure = Failures.explain(notKept);
+        if (failure.code() != ErrorCode.OVERLOADED) {
+            throw failure;
+        }
     }
 
     private CompletableFuture<List<Refusal>> save(
@@ -133,14 +147,11 @@ record Outcomes(MqttPort port, Device client, @Nullable SuretyException ending) 
             return CompletableFuture.completedFuture(new Outcome(refusals, false, false));
         }
         return kept.handle((_, thrown) -> {
-            SuretyException failure = thrown == null ? null : Failures.explain(thrown);
-            // Another node may do better at once. Room comes no sooner there, and a status is not worth the move.
-            if (failure != null
-                    && failure.code() != ErrorCode.OVERLOADED
-                    && !refusals.getFirst().stray()) {
-                throw failure;
+            // A status is not worth the move.
+            if (thrown != null && !refusals.getFirst().stray()) {
+                moveOnUnlessFull(thrown);
             }
-            return new Outcome(refusals, failure == null, failure == null);
+            return new Outcome(refusals, thrown == null, thrown == null);
         });
     }
 
