@@ -17,6 +17,9 @@ public final class Formats {
     /** The first in which a table's rows have ranks. */
     public static final int RANKS = 8;
 
+    /** The first that tells new keys from those that came back. */
+    public static final int NEW_KEYS = 8;
+
     /** The first that remembers when keys came on. */
     public static final int TURNOVER = 7;
 

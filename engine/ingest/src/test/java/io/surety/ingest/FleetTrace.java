@@ -110,6 +110,15 @@ final class FleetTrace {
         Arrays.setAll(live[key], second -> second >= from && second < to ? 1 : 0);
     }
 
+    /** The last keys stay off until some others stop at a second, and then take their places. */
+    FleetTrace withReplacements(int count, int at, int laterBy) {
+        for (int key = 0; key < count; key++) {
+            Arrays.fill(live[key], at, seconds, 0);
+            Arrays.fill(live[live.length - 1 - key], 0, at + laterBy, 0);
+        }
+        return this;
+    }
+
     int backlogReadings() {
         return backlog.stream().mapToInt(Row::readings).sum();
     }

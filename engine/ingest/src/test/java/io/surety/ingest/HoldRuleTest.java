@@ -32,17 +32,33 @@ class HoldRuleTest {
         for (int seed = 0; seed < 6; seed++) {
             FleetTrace trace = new FleetTrace(kind, List.of(4, 24, 40).get(seed % 3), 270, seed)
                     .withOutage(seed < 3 ? 1 : 0.3, 190, 197 + 3 * seed, Order.values()[seed % 5]);
-            FleetRun run = new FleetRun(trace, 1 + 2 * (seed % 2), new Outage(0.95, 25_000));
-            ShortSeconds model = new ShortSeconds();
-            var _ = run.play(_ -> compare(run.stream, model, answers), (row, saved) -> {
-                if (saved) {
-                    model.add(
-                            List.of(trace.homes[row.key()], row.key()), run.firstSlide + row.second(), row.readings());
-                }
-            });
-            Replay.check(run.stream, 0);
+            compareThroughout(trace, 1 + 2 * (seed % 2), answers);
         }
         assertThat(answers).containsOnly(false, true);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BUSY_KEYS")
+    void soItDoesWhileKeysAreReplaced(Kind kind) {
+        Set<Boolean> answers = new HashSet<>();
+        for (int seed = 0; seed < 4; seed++) {
+            FleetTrace trace = new FleetTrace(kind, 40, 170, seed)
+                    .withReplacements(5 + seed, 100, 3 * seed - 5)
+                    .withOutage(0.3, 97 + 9 * seed, 140, Order.values()[seed]);
+            compareThroughout(trace, 1 + 2 * (seed % 2), answers);
+        }
+        assertThat(answers).contains(false);
+    }
+
+    private static void compareThroughout(FleetTrace trace, int partitions, Set<Boolean> answers) {
+        FleetRun run = new FleetRun(trace, partitions, new Outage(0.95, 25_000));
+        ShortSeconds model = new ShortSeconds();
+        var _ = run.play(_ -> compare(run.stream, model, answers), (row, saved) -> {
+            if (saved) {
+                model.add(List.of(trace.homes[row.key()], row.key()), run.firstSlide + row.second(), row.readings());
+            }
+        });
+        Replay.check(run.stream, 0);
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The manual's rule for a short second, worked out afresh each time from all the saved readings. */
 public final class ShortSeconds {
@@ -25,9 +26,22 @@ public final class ShortSeconds {
     public record Question(long second, long since, long writtenOff, long present, double below, boolean longHold) {}
 
     private record Habit(
-            Object home, long last, long next, long shortest, long longest, boolean rhythm, long keptFor, int gaps) {
+            Object home,
+            long last,
+            long next,
+            long newest,
+            long shortest,
+            long longest,
+            boolean rhythm,
+            long keptFor,
+            int gaps) {
         boolean isProven() {
             return rhythm && gaps >= 4 && hasLasted();
+        }
+
+        /** The first second that it lacks since its newest reading. */
+        long missed() {
+            return newest + longest;
         }
 
         boolean hasLasted() {
@@ -67,6 +81,19 @@ public final class ShortSeconds {
         }
     }
 
+    /** By second, how many proven keys fell silent in it, how many of those were replaced, and how many new keys did that. */
+    private record Swaps(Map<Long, Long> stopped, Map<Long, Long> replaced, Map<Long, Long> successors) {
+        static final Swaps NONE = new Swaps(Map.of(), Map.of(), Map.of());
+
+        /** Nothing tells which keys of a second were replaced, so some of them are by their share. */
+        long among(Stream<Habit> some) {
+            return tally(some.filter(Habit::isProven).map(Habit::missed)).entrySet().stream()
+                    .filter(each -> replaced.containsKey(each.getKey()))
+                    .mapToLong(each -> each.getValue() * replaced.get(each.getKey()) / stopped.get(each.getKey()))
+                    .sum();
+        }
+    }
+
     private final Map<List<?>, NavigableSet<Long>> secondsByKey = new HashMap<>();
     private final NavigableMap<Long, Long> counts = new TreeMap<>();
 
@@ -76,13 +103,22 @@ public final class ShortSeconds {
     }
 
     public boolean isShort(Question asked) {
+        return isShort(asked, false) && isShort(asked, true);
+    }
+
+    /** Without {@code replacing}, new keys take no others' places. */
+    public boolean isShort(Question asked, boolean replacing) {
         List<Habit> habits = new ArrayList<>();
         long repeats = 0;
         for (Map.Entry<List<?>, NavigableSet<Long>> key : secondsByKey.entrySet()) {
             List<Long> earlier = List.copyOf(key.getValue().headSet(asked.second));
             if (!earlier.isEmpty()) {
                 Long next = key.getValue().ceiling(asked.second);
-                habits.add(habitOf(key.getKey().getFirst(), earlier, next == null ? Long.MAX_VALUE : next));
+                habits.add(habitOf(
+                        key.getKey().getFirst(),
+                        earlier,
+                        next == null ? Long.MAX_VALUE : next,
+                        key.getValue().last()));
                 repeats += earlier.size() - 1;
             }
         }
@@ -93,12 +129,72 @@ public final class ShortSeconds {
                 .toList();
         boolean countsTell = recent.size() >= (repeats >= 20 ? 10 : 15)
                 && recent.stream().mapToLong(Long::longValue).sum() >= 20;
-        return (repeats >= (recent.size() < 20 ? 20 : 6) && lacksKeys(asked, recent, habits))
-                || (countsTell && (lacksReadings(asked, recent) || isSilent(asked, recent, habits)));
+        Swaps swaps = replacing ? swaps(asked, habits) : Swaps.NONE;
+        long count = count(asked.second) + readingsOfReplaced(asked, habits, swaps);
+        return (repeats >= (recent.size() < 20 ? 20 : 6) && lacksKeys(asked, count, recent, habits, swaps))
+                || (countsTell && (lacksReadings(asked, count, recent) || isSilent(asked, count, recent, habits)));
+    }
+
+    private Swaps swaps(Question asked, List<Habit> habits) {
+        long newest = Math.clamp(asked.present - 1, asked.second, asked.second + 10);
+        NavigableMap<Long, Long> stopped = tally(habits.stream()
+                .filter(habit -> habit.isProven() && habit.missed() >= asked.second - 930 && habit.missed() <= newest)
+                .map(Habit::missed));
+        List<Long> unused = new ArrayList<>(secondsByKey.values().stream()
+                .map(NavigableSet::first)
+                .filter(first -> first <= asked.second + 10)
+                .sorted()
+                .toList());
+        Map<Long, Long> replaced = new HashMap<>();
+        List<Long> successors = new ArrayList<>();
+        stopped.forEach((second, keys) -> {
+            List<Long> near = between(unused, second - 5, second + 5);
+            if (2L * (near.size() - between(unused, second - 15, second - 5).size()) > keys) {
+                List<Long> taken = near.stream().limit(keys).toList();
+                taken.forEach(unused::remove);
+                successors.addAll(taken);
+                replaced.put(second, (long) taken.size());
+            }
+        });
+        double mostSpare = (1 - asked.below) * (double) present(asked, habits);
+        replaced.keySet()
+                .removeIf(second -> between(unused, second - 5, second + 5).size() > mostSpare);
+        return new Swaps(stopped, replaced, tally(successors.stream()));
+    }
+
+    private long readingsOfReplaced(Question asked, List<Habit> habits, Swaps swaps) {
+        double perKey = Math.max(1, (double) count(asked.second) / (double) Math.max(1, reported(asked)));
+        long last = asked.second + (count(asked.second) > reported(asked) ? 1 : 0);
+        long keys = swaps.among(habits.stream()
+                .filter(habit -> (asked.since <= habit.missed() && habit.missed() <= last)
+                        || (habit.owes(asked) && habit.next == Long.MAX_VALUE)));
+        return Math.round(perKey * (double) keys);
+    }
+
+    private static List<Long> between(List<Long> seconds, long first, long end) {
+        return seconds.stream()
+                .filter(second -> first <= second && second < end)
+                .toList();
+    }
+
+    private static NavigableMap<Long, Long> tally(Stream<Long> seconds) {
+        return seconds.collect(Collectors.groupingBy(second -> second, TreeMap::new, Collectors.counting()));
+    }
+
+    private long reported(Question asked) {
+        return secondsByKey.values().stream()
+                .filter(seconds -> seconds.contains(asked.second))
+                .count();
+    }
+
+    private static long present(Question asked, List<Habit> habits) {
+        return habits.stream()
+                .filter(habit -> asked.since - habit.last <= habit.longest)
+                .count();
     }
 
     /** Cuts a key's gaps into runs of like ones, and goes by the last run. */
-    private static Habit habitOf(Object home, List<Long> seconds, long next) {
+    private static Habit habitOf(Object home, List<Long> seconds, long next, long newest) {
         NavigableSet<Long> like = new TreeSet<>();
         boolean rhythm = false;
         int lastUnlike = 0;
@@ -122,6 +218,7 @@ public final class ShortSeconds {
                 home,
                 seconds.getLast(),
                 next,
+                newest,
                 like.isEmpty() ? 0 : like.first(),
                 like.isEmpty() ? 0 : like.last(),
                 rhythm && proofFrom < seconds.size() - 1,
@@ -145,25 +242,22 @@ public final class ShortSeconds {
                                         .count();
     }
 
-    private boolean lacksKeys(Question asked, List<Long> recent, List<Habit> habits) {
+    private boolean lacksKeys(Question asked, long count, List<Long> recent, List<Habit> habits, Swaps swaps) {
         List<Habit> owing = habits.stream().filter(habit -> habit.owes(asked)).toList();
         double least = recent.stream().mapToDouble(Long::doubleValue).min().orElse(0);
         double mean = recent.stream().mapToLong(Long::longValue).average().orElse(0);
         double chance = Math.max(Math.sqrt(least), mean - least) * Math.sqrt(60.0 / recent.size());
-        boolean thin = least > 0 && count(asked.second) < Math.max(1, least - chance);
-        long reported = secondsByKey.values().stream()
-                .filter(seconds -> seconds.contains(asked.second))
-                .count();
-        long present = habits.stream()
-                .filter(habit -> asked.since - habit.last <= habit.longest)
-                .count();
-        double ofFleet = share(present, lost(asked, habits));
+        boolean thin = least > 0 && count < Math.max(1, least - chance);
+        long reported = reported(asked);
+        long replaced = swaps.among(owing.stream().filter(habit -> habit.next == Long.MAX_VALUE));
+        long stillOwing = owing.size() - replaced;
+        double ofFleet = share(present(asked, habits), lost(asked, habits, swaps));
         if (!thin && !keepsRhythm(asked, habits)) {
             List<Habit> sure = owing.stream().filter(Habit::isSure).toList();
             long left = habits.stream()
                     .filter(habit -> habit.isSure() && habit.hasLeft(asked))
                     .count();
-            long proven = sure.size() - (left >= 2 ? mostOfOneHome(sure) : 0);
+            long proven = Math.max(0, sure.size() - replaced - (left >= 2 ? mostOfOneHome(sure) : 0));
             double share = share(reported, proven) * ofFleet;
             long steadyHomes = owing.stream()
                     .filter(habit -> habit.isProven() && !habit.skips())
@@ -174,12 +268,12 @@ public final class ShortSeconds {
             return share + deviations * Math.sqrt((1 - share) / (double) Math.max(1, reported + proven)) < asked.below;
         }
         if (reported == 0) {
-            return !owing.isEmpty();
+            return stillOwing > 0;
         }
         long left = habits.stream().filter(habit -> habit.hasLeft(asked)).count();
-        boolean loneSkipper = owing.size() == 1 && owing.getFirst().skips();
+        boolean loneSkipper = stillOwing == 1 && owing.stream().allMatch(Habit::skips);
         long leftOut = loneSkipper || left >= 2 ? mostOfOneHome(owing) : 0;
-        return share(reported, owing.size() - leftOut) * ofFleet < asked.below;
+        return share(reported, Math.max(0, stillOwing - leftOut)) * ofFleet < asked.below;
     }
 
     private static double share(long here, long missing) {
@@ -192,7 +286,7 @@ public final class ShortSeconds {
     }
 
     /** How far the fleet is under its largest size of the last 15 minutes, less one key for each second since in which keys came or went. */
-    private long lost(Question asked, List<Habit> habits) {
+    private long lost(Question asked, List<Habit> habits, Swaps swaps) {
         if (asked.writtenOff >= asked.since || habits.stream().noneMatch(habit -> habit.isInArrears(asked))) {
             return 0;
         }
@@ -202,7 +296,7 @@ public final class ShortSeconds {
             seconds.stream().limit(1).forEach(first -> changes.merge(first, 1L, Long::sum));
             for (int index = 2; index < seconds.size(); index++) {
                 if (seconds.get(index) - seconds.get(index - 1) > 5) {
-                    Habit then = habitOf(key, seconds.subList(0, index), seconds.get(index));
+                    Habit then = habitOf(key, seconds.subList(0, index), seconds.get(index), seconds.getLast());
                     if (then.next - then.last > then.tolerated()) {
                         changes.merge(then.last + then.longest, -1L, Long::sum);
                         changes.merge(then.next, 1L, Long::sum);
@@ -210,12 +304,15 @@ public final class ShortSeconds {
                 }
             }
         });
-        List<Long> stops = habits.stream()
-                .filter(habit -> habit.isInArrears(asked))
-                .map(habit -> habit.last + habit.longest)
-                .toList();
+        NavigableMap<Long, Long> stops = tally(
+                habits.stream().filter(habit -> habit.isInArrears(asked)).map(habit -> habit.last + habit.longest));
+        swaps.replaced.forEach((second, replaced) ->
+                stops.computeIfPresent(second, (_, keys) -> keys - keys * replaced / swaps.stopped.get(second)));
+        stops.values().removeIf(keys -> keys == 0);
+        changes.replaceAll(
+                (second, change) -> change - Math.clamp(change, 0, swaps.successors.getOrDefault(second, 0L)));
         changes.replaceAll((_, change) -> change > 0 ? change + 1 : change);
-        stops.forEach(stop -> changes.merge(stop, -1L, Long::sum));
+        stops.forEach((stop, keys) -> changes.merge(stop, -keys, Long::sum));
         long first = Math.max(asked.writtenOff + 1, asked.since - 900);
         long larger = 0;
         long most = 0;
@@ -225,21 +322,21 @@ public final class ShortSeconds {
             largestAt = larger > most ? change.getKey() : largestAt;
             most = Math.max(most, larger);
         }
-        return Math.max(0, most - new TreeSet<>(stops).tailSet(largestAt).size());
+        return Math.max(0, most - stops.tailMap(largestAt).size());
     }
 
-    private boolean lacksReadings(Question asked, List<Long> recent) {
-        List<Long> filled = recent.stream().filter(count -> count > 0).toList();
-        return fallsShortOf(asked, recent)
-                || (count(asked.second) > 0 && 5 * filled.size() >= 3 * recent.size() && fallsShortOf(asked, filled));
+    private static boolean lacksReadings(Question asked, long count, List<Long> recent) {
+        List<Long> filled = recent.stream().filter(each -> each > 0).toList();
+        return fallsShortOf(asked, count, recent)
+                || (count > 0 && 5 * filled.size() >= 3 * recent.size() && fallsShortOf(asked, count, filled));
     }
 
-    private boolean fallsShortOf(Question asked, List<Long> recent) {
+    private static boolean fallsShortOf(Question asked, long count, List<Long> recent) {
         int from = 0;
         for (int index = Math.max(10, recent.size() - 30); index < recent.size(); index++) {
             from = isFarUnder(recent.get(index), recent.subList(from, recent.size()), asked) ? index : from;
         }
-        return isFarUnder(count(asked.second), recent.subList(from, recent.size()), asked);
+        return isFarUnder(count, recent.subList(from, recent.size()), asked);
     }
 
     private static boolean isFarUnder(long count, List<Long> recent, Question asked) {
@@ -259,20 +356,20 @@ public final class ShortSeconds {
         return least > 0 && ((double) count + chance) / least < asked.below;
     }
 
-    private boolean isSilent(Question asked, List<Long> recent, List<Habit> habits) {
-        String pattern = recent.stream().map(count -> count == 0 ? "." : "x").collect(Collectors.joining());
+    private boolean isSilent(Question asked, long count, List<Long> recent, List<Habit> habits) {
+        String pattern = recent.stream().map(each -> each == 0 ? "." : "x").collect(Collectors.joining());
         int lull = pattern.length() - 1 - pattern.lastIndexOf('x');
         int longest = 0;
         while (pattern.contains(".".repeat(longest + 1) + "x")) {
             longest++;
         }
-        List<Long> filled = recent.stream().filter(count -> count > 0).toList();
-        if (count(asked.second) >= asked.below * (double) Collections.min(filled)
+        List<Long> filled = recent.stream().filter(each -> each > 0).toList();
+        if (count >= asked.below * (double) Collections.min(filled)
                 || lull > longest
                 || (longest > 0 && keepsRhythm(asked, habits))) {
             return false;
         }
-        long first = count(asked.second) > 0 ? asked.second + 1 : asked.second - lull;
+        long first = count > 0 ? asked.second + 1 : asked.second - lull;
         Long end = counts.higherKey(asked.second);
         return end == null
                 ? asked.present - first

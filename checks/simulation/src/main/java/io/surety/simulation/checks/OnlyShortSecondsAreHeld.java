@@ -109,7 +109,7 @@ final class OnlyShortSecondsAreHeld {
         return !history.faultsAtMs.subSet(fromMs, fromMs + DECISION_MS).isEmpty();
     }
 
-    /** By the count, for a hold that has begun to run out, or else by the brute force on what had surely come. */
+    /** By the count, for a hold that has begun to run out, or else by the brute force on what had surely come. A partition may not have heard of successors. */
     private boolean mayHaveBeenShort(Place place) {
         long dueAtMs = LateReadingsAreRefused.dueAtMs(history, place.slide());
         List<Reading> come = counted.stream()
@@ -128,7 +128,7 @@ final class OnlyShortSecondsAreHeld {
         return count < outage.below() * usual - Math.sqrt(usual)
                 || Stream.of(own, come)
                         .anyMatch(readings ->
-                                ShortSecondsAreHeld.modelOf(readings.stream()).isShort(question));
+                                ShortSecondsAreHeld.modelOf(readings.stream()).isShort(question, false));
     }
 
     /** Its imports were in by the time that the ledger, which waits for every partition, had a result from it. */

@@ -17,10 +17,12 @@ public final class Debts {
      * @param since a key that was due before this slide, and has not reported since, has stopped
      * @param knownAfter readings up to this slide say nothing
      * @param horizon the newest slide whose readings have usually begun to come by now
+     * @param newFrom a key that was first seen before this slide may have been at the partition's parent
      * @param fence later readings are at the partition's heirs
      * @param full the slides nearby that have refused readings for their rate
      */
-    public record Second(long slide, long since, long knownAfter, long horizon, long fence, NavigableSet<Long> full) {}
+    public record Second(
+            long slide, long since, long knownAfter, long horizon, long newFrom, long fence, NavigableSet<Long> full) {}
 
     /** A key's gap, which covers the second. */
     private record Gap(int id, long home, long from, Rhythm rhythm) {
@@ -47,6 +49,7 @@ public final class Debts {
     private final int reported;
     private final Long2IntOpenHashMap owingByHome = new Long2IntOpenHashMap();
     private final Loss loss;
+    private final Replacements replacements;
     private boolean firm;
     private final Long2IntOpenHashMap provenByHome = new Long2IntOpenHashMap();
     private final LongSet steadyHomes = new LongOpenHashSet();
@@ -89,6 +92,7 @@ public final class Debts {
             }
         }
         loss = rhythms.turnover().lossBefore(second.since, arrearsBySlide);
+        replacements = Replacements.find(store, sightings, rhythms, second, owing);
         soughtAtHeirs = pastFence.stream()
                 .mapToLong(gap -> sightings.fingerprint(gap.id))
                 .toArray();
@@ -148,7 +152,8 @@ public final class Debts {
                 provenByHome.values().intStream().sum(),
                 provenByHome.values().intStream().max().orElse(0),
                 steadyHomes.size(),
-                loss);
+                loss,
+                replacements);
     }
 
     private boolean isDue(long last, Rhythm rhythm) {

@@ -107,8 +107,8 @@ public final class Habits {
         out.putLong(newestSlide).putLong(expiredFrom);
     }
 
-    public void restore(ByteReader in, boolean hasTurnover) {
-        rhythms = Rhythms.read(in, hasTurnover);
+    public void restore(ByteReader in, int version) {
+        rhythms = Rhythms.read(in, version);
         closed = ClosedSeconds.read(in);
         lagsMs.clear();
         lagsMs.addAll(PackedLists.read(in));

@@ -27,6 +27,31 @@ public final class HoldRule {
 
     /** In a long hold even a small fleet's count is to be trusted, since what it lacks is plainly a backlog. */
     public static boolean isShort(Roll roll, Debts.Second second, double below, boolean inLongHold) {
+        return lacks(roll, second, below, inLongHold)
+                && lacks(roll.without(match(roll, below), second), second, below, inLongHold);
+    }
+
+    /**
+     * Whether a partition holds a second however much the others have, as it must when it alone was out of reach.
+     *
+     * @param all with the rolls of the partitions that may have its keys' successors
+     */
+    public static boolean isShortAlone(Roll own, Roll all, Debts.Second second, double below) {
+        return lacksAlone(own, second, below) && lacksAlone(own.without(match(all, below), second), second, below);
+    }
+
+    /** Whether new keys at other partitions could make up for what one lacks. */
+    public static boolean mayBeReplaced(Roll own) {
+        return own.keys().replacements().anyStopped();
+    }
+
+    private static Replacements.Match match(Roll roll, double below) {
+        return roll.keys()
+                .replacements()
+                .match((1 - below) * (double) roll.fleet().present());
+    }
+
+    private static boolean lacks(Roll roll, Debts.Second second, double below, boolean inLongHold) {
         RecentCounts before = roll.before();
         boolean countsTell = countsTell(roll);
         return roll.hasRoom()
@@ -35,12 +60,11 @@ public final class HoldRule {
                         || (countsTell && isSilent(roll, second, below)));
     }
 
-    /** Whether a partition holds a second whatever the others have, as it must when it alone was out of reach. */
-    public static boolean isShortAlone(Roll own, Debts.Second second, double below) {
+    private static boolean lacksAlone(Roll own, Debts.Second second, double below) {
         return hasFallen(own, below)
                 || (own.fleet().keys() >= FLEET
                         && own.before().mean() >= READINGS_TO_TELL
-                        && isShort(own, second, Math.min(below, 0.5), false));
+                        && lacks(own, second, Math.min(below, 0.5), false));
     }
 
     /** Whether a partition shows any sign of lacking readings. If not, it has nothing to wait for. */

@@ -40,30 +40,28 @@ public final class Loss {
                 new Long2IntAVLTreeMap(cameOn.subMap(first, end)), new Long2IntAVLTreeMap(stopped.subMap(first, end)));
     }
 
+    /** Without the keys that were replaced, and their successors, which can make up for no others. */
+    Loss without(Replacements.Match match) {
+        Long2IntSortedMap others = new Long2IntAVLTreeMap(cameOn);
+        others.replaceAll(
+                (slide, keys) -> keys - Math.clamp(keys, 0, match.spent().get((long) slide)));
+        Long2IntSortedMap awaited = new Long2IntAVLTreeMap(stopped);
+        awaited.replaceAll((slide, keys) -> keys - match.among(slide, keys));
+        awaited.values().removeIf((int keys) -> keys == 0);
+        return new Loss(others, awaited);
+    }
+
     Loss plus(Loss other) {
-        return new Loss(sum(cameOn, other.cameOn, 1), sum(stopped, other.stopped, 1));
+        return new Loss(BySlide.sum(cameOn, other.cameOn, 1), BySlide.sum(stopped, other.stopped, 1));
     }
 
     void write(ByteWriter out) {
-        writeBySlide(out, cameOn);
-        writeBySlide(out, stopped);
+        BySlide.write(out, cameOn);
+        BySlide.write(out, stopped);
     }
 
     static Loss read(ByteReader in) {
-        return new Loss(readBySlide(in), readBySlide(in));
-    }
-
-    static void writeBySlide(ByteWriter out, Long2IntSortedMap keys) {
-        out.putVarint(keys.size());
-        keys.forEach((slide, count) -> out.putSigned(slide).putSigned(count));
-    }
-
-    static Long2IntSortedMap readBySlide(ByteReader in) {
-        Long2IntSortedMap keys = new Long2IntAVLTreeMap();
-        for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            keys.put(in.getSigned(), Math.toIntExact(in.getSigned()));
-        }
-        return keys;
+        return new Loss(BySlide.read(in), BySlide.read(in));
     }
 
     private Fall fall() {
@@ -72,16 +70,10 @@ public final class Loss {
         }
         long keys = 0;
         long after = Long.MIN_VALUE;
-        for (Long2IntMap.Entry net : sum(cameOn, stopped, -1).long2IntEntrySet()) {
+        for (Long2IntMap.Entry net : BySlide.sum(cameOn, stopped, -1).long2IntEntrySet()) {
             keys = Math.max(0, keys - net.getIntValue() - (cameOn.get(net.getLongKey()) > 0 ? 1 : 0));
             after = keys == 0 ? net.getLongKey() : after;
         }
         return new Fall(keys, after);
-    }
-
-    private static Long2IntSortedMap sum(Long2IntSortedMap one, Long2IntMap other, int sign) {
-        Long2IntAVLTreeMap sum = new Long2IntAVLTreeMap(one);
-        other.forEach((slide, keys) -> sum.addTo(slide, sign * keys));
-        return sum;
     }
 }

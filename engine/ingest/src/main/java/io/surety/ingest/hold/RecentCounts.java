@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** How many readings each of the 90 seconds before some second had. They speak for keys that keep no rhythm. */
 public final class RecentCounts {
-    static final int SECONDS = 90;
+    public static final int SECONDS = 90;
     static final RecentCounts NONE = new RecentCounts(new long[SECONDS]);
 
     /** The newest are no measure, or a fleet that fails bit by bit would take the measure down with it. */

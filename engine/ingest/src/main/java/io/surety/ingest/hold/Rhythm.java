@@ -19,7 +19,7 @@ record Rhythm(int shortest, int longest, int gaps, int seconds, int phase) {
 
     static final Rhythm NONE = new Rhythm(0, 0, 0, 0, NEW);
 
-    private static final int LIKE_SECONDS = 5;
+    static final int LIKE_SECONDS = 5;
     private static final int GAPS = 4;
     private static final int CLOSE_GAPS = 2;
     private static final int PROOF_SECONDS = 60;

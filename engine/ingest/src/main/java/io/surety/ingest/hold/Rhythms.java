@@ -1,5 +1,6 @@
 package io.surety.ingest.hold;
 
+import io.surety.ingest.Formats;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
@@ -80,9 +81,13 @@ public final class Rhythms {
         return turnover.writtenOffThrough();
     }
 
-    /** Leaves it as a snapshot of an older format would. */
-    public void forgetTurnover() {
-        turnover = new Turnover(through);
+    /** Leaves it as a snapshot of a format would. */
+    public void forgetWhatIsNewerThan(int version) {
+        if (version < Formats.TURNOVER) {
+            turnover = new Turnover(through);
+        } else if (version < Formats.NEW_KEYS) {
+            turnover.newcomers().clear();
+        }
     }
 
     long through() {
@@ -146,14 +151,14 @@ public final class Rhythms {
         turnover.write(out);
     }
 
-    static Rhythms read(ByteReader in, boolean hasTurnover) {
+    static Rhythms read(ByteReader in, int version) {
         Rhythms read = new Rhythms(in.getSigned());
         read.repeats = in.getVarint();
         read.resize(PackedLongs.readCount(in));
         PackedLongs.read(in, read.lastSlides, 0, read.idLimit());
         PackedLongs.read(in, read.rhythms, 0, read.idLimit());
-        if (hasTurnover) {
-            read.turnover = Turnover.read(in);
+        if (version >= Formats.TURNOVER) {
+            read.turnover = Turnover.read(in, version);
         }
         return read;
     }

@@ -62,10 +62,33 @@ public record Roll(
             long proven,
             long provenOfOneHome,
             long steadyHomes,
-            Loss loss) {
+            Loss loss,
+            Replacements replacements) {
         /** Of a second that takes no more readings, and so is owed none. */
-        public static Keys settled(long reported, Loss loss) {
-            return new Keys(reported, 0, 0, false, 0, 0, 0, loss);
+        public static Keys settled(long reported) {
+            return new Keys(reported, 0, 0, false, 0, 0, 0, Loss.NONE, Replacements.NONE);
+        }
+
+        /** The same for an earlier slide than theirs, with what they tell of it. New keys may have replaced another partition's. */
+        public Keys settledAt(long slide, long reportedThen) {
+            return new Keys(
+                    reportedThen, 0, 0, false, 0, 0, 0, loss.between(Long.MIN_VALUE, slide), replacements.settled());
+        }
+
+        private Keys without(Replacements.Match match) {
+            long replaced = replacements.owingReplaced(match);
+            long stillOwing = owing - replaced;
+            long stillProven = Math.max(0, proven - replaced);
+            return new Keys(
+                    reported,
+                    stillOwing,
+                    Math.min(mostOfOneHome, stillOwing),
+                    firm,
+                    stillProven,
+                    Math.min(provenOfOneHome, stillProven),
+                    steadyHomes,
+                    loss.without(match),
+                    replacements);
         }
 
         private Keys plus(Keys other) {
@@ -77,24 +100,35 @@ public record Roll(
                     proven + other.proven,
                     Math.max(provenOfOneHome, other.provenOfOneHome),
                     steadyHomes + other.steadyHomes,
-                    loss.plus(other.loss));
+                    loss.plus(other.loss),
+                    replacements.plus(other.replacements));
         }
     }
 
     /** Of a partition that has only later seconds. */
     public static Roll ofHeir(long nextFilled, long backlogAtMs) {
         return new Roll(
-                new Fleet(0, 0, 0, 0, 0, 0, 0),
-                Keys.settled(0, Loss.NONE),
-                0,
-                RecentCounts.NONE,
-                false,
-                nextFilled,
-                backlogAtMs);
+                new Fleet(0, 0, 0, 0, 0, 0, 0), Keys.settled(0), 0, RecentCounts.NONE, false, nextFilled, backlogAtMs);
     }
 
     public Roll with(Keys other) {
         return new Roll(fleet, other, readings, before, hasRoom, nextFilled, backlogAtMs);
+    }
+
+    /** As if the replaced keys had left long ago, and their readings had come. */
+    Roll without(Replacements.Match match, Debts.Second second) {
+        double readingsPerKey = Math.max(1, (double) readings / (double) Math.max(1, keys.reported));
+        // Where keys report several times a second, those that miss the next may have stopped within this one.
+        long last = second.slide() + (readings > keys.reported ? 1 : 0);
+        long absent = keys.replacements.replacedBetween(match, second.since(), last);
+        return new Roll(
+                fleet,
+                keys.without(match),
+                readings + Math.round(readingsPerKey * (double) absent),
+                before,
+                hasRoom,
+                nextFilled,
+                backlogAtMs);
     }
 
     public Roll withRoom() {
@@ -126,6 +160,7 @@ public record Roll(
                 .putVarint(keys.provenOfOneHome)
                 .putVarint(keys.steadyHomes);
         keys.loss.write(out);
+        keys.replacements.write(out);
         before.write(out.putVarint(readings));
         out.putBoolean(hasRoom).putLong(nextFilled).putLong(backlogAtMs);
     }
@@ -148,7 +183,8 @@ public record Roll(
                         in.getVarint(),
                         in.getVarint(),
                         in.getVarint(),
-                        Loss.read(in)),
+                        Loss.read(in),
+                        Replacements.read(in)),
                 in.getVarint(),
                 RecentCounts.read(in),
                 in.getBoolean(),

@@ -1,9 +1,11 @@
 package io.surety.ingest.hold;
 
+import io.surety.ingest.Formats;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 
 /** When keys have lately come on. That tells a fleet that churns from one that is falling silent step by step. */
 final class Turnover {
@@ -12,6 +14,9 @@ final class Turnover {
 
     /** By slide: the keys that came on in it, less those that stopped in it and have come back since. */
     private final Long2IntAVLTreeMap changes = new Long2IntAVLTreeMap();
+
+    /** By slide: those of the keys that came on which were new. */
+    private final Long2IntAVLTreeMap newcomers = new Long2IntAVLTreeMap();
 
     private long writtenOffThrough;
 
@@ -22,16 +27,22 @@ final class Turnover {
     Turnover copy() {
         Turnover copy = new Turnover(writtenOffThrough);
         copy.changes.putAll(changes);
+        copy.newcomers.putAll(newcomers);
         return copy;
     }
 
     void cameOn(long slide) {
         changes.addTo(slide, 1);
+        newcomers.addTo(slide, 1);
     }
 
     void cameBack(long stoppedIn, long slide) {
         changes.addTo(stoppedIn, -1);
-        cameOn(slide);
+        changes.addTo(slide, 1);
+    }
+
+    Long2IntSortedMap newcomers() {
+        return newcomers;
     }
 
     /** The keys that stopped in the slides up to this one have left. */
@@ -44,9 +55,9 @@ final class Turnover {
     }
 
     void closedThrough(long slide) {
-        while (!changes.isEmpty() && changes.firstLongKey() < slide - SECONDS - RecentCounts.UNPROVEN_SECONDS) {
-            changes.remove(changes.firstLongKey());
-        }
+        long oldest = slide - SECONDS - RecentCounts.UNPROVEN_SECONDS;
+        changes.headMap(oldest).clear();
+        newcomers.headMap(oldest).clear();
     }
 
     /** @param stopped by slide, the keys that stopped in it and are still away */
@@ -56,17 +67,21 @@ final class Turnover {
     }
 
     long heapBytes() {
-        return 40L * changes.size();
+        return 40L * (changes.size() + newcomers.size());
     }
 
     void write(ByteWriter out) {
         out.putSigned(writtenOffThrough);
-        Loss.writeBySlide(out, changes);
+        BySlide.write(out, changes);
+        BySlide.write(out, newcomers);
     }
 
-    static Turnover read(ByteReader in) {
+    static Turnover read(ByteReader in, int version) {
         Turnover read = new Turnover(in.getSigned());
-        read.changes.putAll(Loss.readBySlide(in));
+        read.changes.putAll(BySlide.read(in));
+        if (version >= Formats.NEW_KEYS) {
+            read.newcomers.putAll(BySlide.read(in));
+        }
         return read;
     }
 }

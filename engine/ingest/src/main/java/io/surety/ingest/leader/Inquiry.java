@@ -144,7 +144,7 @@ public final class Inquiry {
 
     private void judgeWithPeers(Debts debts, Roll own, double below, boolean sure, Consumer<Outcome> then) {
         boolean mayLack = HoldRule.mayLack(own, debts.second(), below);
-        if (!mayLack || HoldRule.isShortAlone(own, debts.second(), below)) {
+        if (!mayLack || (!HoldRule.mayBeReplaced(own) && HoldRule.isShortAlone(own, own, debts.second(), below))) {
             then.accept(new Outcome(own, own, mayLack, mayLack, sure));
             return;
         }
@@ -155,7 +155,10 @@ public final class Inquiry {
                     Roll all = sum(own, answers);
                     // One that has not answered may have allowance to lend.
                     all = answers.size() < peers.size() ? all.withRoom() : all;
-                    then.accept(new Outcome(own, all, true, isShort(debts, all, below), sure));
+                    then.accept(
+                            HoldRule.isShortAlone(own, all, debts.second(), below)
+                                    ? new Outcome(own, own, true, true, sure)
+                                    : new Outcome(own, all, true, isShort(debts, all, below), sure));
                 })
                 .start(PATIENCE_MS);
     }

@@ -3,7 +3,6 @@ package io.surety.ingest.leader;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.hold.Debts;
 import io.surety.ingest.hold.Habits;
-import io.surety.ingest.hold.Loss;
 import io.surety.ingest.hold.RecentCounts;
 import io.surety.ingest.hold.Rhythms;
 import io.surety.ingest.hold.Roll;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rolls {
     /** A key's missing reading may have been refused in a second this far from the one that it seems to owe. */
     private static final int SLIDES_NEARBY = Holds.SLIDES_THAT_LEND;
+
+    /** By then a split's child has met the keys that its parent had, but for very slow ones. */
+    private static final int SLIDES_TO_MEET_KEYS = RecentCounts.SECONDS;
 
     private final PartitionContext context;
     private final PartitionMachine machine;
@@ -43,6 +45,7 @@ public final class Rolls {
                         habits().judgedSince(oldestOpen),
                         knownAfter(),
                         Math.max(slide, habits().horizon(clockMs)),
+                        machine.spec().child() ? machine.spec().origin() + SLIDES_TO_MEET_KEYS : Long.MIN_VALUE,
                         machine.tenure().through(),
                         machine.allowances().refusingBetween(slide - SLIDES_NEARBY, slide + SLIDES_NEARBY)));
     }
@@ -68,16 +71,14 @@ public final class Rolls {
                     Roll.ofHeir(store.nextOpen(after), machine.holds().backlog().lastAtMs()),
                     LongList.of(new Sightings(store).nextOfEach(call.sought().toLongArray(), after)));
         }
-        Roll.Keys keys = debts != null && slide > store.closedThrough()
-                ? debts.count()
-                : Roll.Keys.settled(habits().closed().keysIn(slide), lossBefore(slide));
+        Roll.Keys keys = debts != null && slide > store.closedThrough() ? debts.count() : keysOfClosed(slide);
         return new RollCall.Answer(of(slide, call.since(), keys), LongList.of());
     }
 
-    /** For a slide that has closed here. This partition's new keys may have replaced another's. */
-    private Loss lossBefore(long slide) {
+    private Roll.Keys keysOfClosed(long slide) {
+        long reported = habits().closed().keysIn(slide);
         Debts next = debtsIfOpen(store.closedThrough() + 1, machine.clockMs());
-        return next == null ? Loss.NONE : next.count().loss().between(Long.MIN_VALUE, slide);
+        return next == null ? Roll.Keys.settled(reported) : next.count().settledAt(slide, reported);
     }
 
     /** A second that has refused a reading for its rate takes no more, so it is owed nothing and lacks nothing. */
@@ -95,7 +96,7 @@ public final class Rolls {
         }
         return new Roll(
                 habits().rhythms().census(knownAfter(), Math.min(since, waitsSince)),
-                full ? Roll.Keys.settled(keys.reported(), Loss.NONE) : keys,
+                full ? Roll.Keys.settled(keys.reported()) : keys,
                 readings,
                 before,
                 !full && readings < allowances.allowance(slide),

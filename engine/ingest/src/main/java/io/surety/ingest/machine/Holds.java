@@ -163,9 +163,8 @@ public final class Holds {
         boolean expired = outage != null && through * 1000 + outage.latenessMs() <= clockMs;
         habits.closing(
                 through, expired, old != null ? through - old.closedCounts().size() : lendsAfter);
-        if (entryVersion < Formats.TURNOVER) {
-            habits.rhythms().forgetTurnover();
-        } else if (outage == null || cutoffs.isBackfilling()) {
+        habits.rhythms().forgetWhatIsNewerThan(entryVersion);
+        if (outage == null || cutoffs.isBackfilling()) {
             habits.writeOffThrough(through);
         }
         backlog.forgetThrough(through);
@@ -232,7 +231,7 @@ public final class Holds {
         closedEverywhere = current ? in.getLong() : Long.MIN_VALUE;
         lendsAfter = current ? in.getLong() : Long.MIN_VALUE;
         if (current) {
-            habits.restore(in, version >= Formats.TURNOVER);
+            habits.restore(in, version);
         }
         backlog = current ? Backlog.read(in) : new Backlog();
     }

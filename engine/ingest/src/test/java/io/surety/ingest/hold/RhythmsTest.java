@@ -2,6 +2,7 @@ package io.surety.ingest.hold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.ingest.Formats;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
@@ -55,7 +56,7 @@ class RhythmsTest {
     private static Rhythms restored(Rhythms rhythms) {
         ByteWriter out = new ByteWriter();
         rhythms.write(out);
-        return Rhythms.read(new ByteReader(out.toBytes()), true);
+        return Rhythms.read(new ByteReader(out.toBytes()), Formats.VERSION);
     }
 
     private static ReadingBatch fleet(SplittableRandom random, long slide, int plugs) {
