@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,6 +27,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.transforms.Transformation;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A broker, a Connect worker and three secured nodes of a release, each a process on loopback. Logs go in the directory. */
@@ -207,6 +210,24 @@ final class Deployment implements AutoCloseable {
         return command;
     }
 
+    /** Returns the directory of another maker's transform and converter. */
+    private Path installPlugins() throws IOException {
+        Path root = dir.resolve("plugins/other");
+        Path classes = Files.createDirectories(root.resolve("io/surety/kafka"));
+        Path services = Files.createDirectories(root.resolve("META-INF/services"));
+        for (var plugin : Map.of(Reshape.class, Transformation.class, OwnLoader.class, Converter.class)
+                .entrySet()) {
+            String file = plugin.getKey().getSimpleName() + ".class";
+            try (InputStream code = plugin.getKey().getResourceAsStream(file)) {
+                Files.copy(code, classes.resolve(file));
+            }
+            Files.writeString(
+                    services.resolve(plugin.getValue().getName()),
+                    plugin.getKey().getName());
+        }
+        return root.getParent();
+    }
+
     /** Kafka's own waits are short, so that it notices a death in seconds. */
     private void writeKafkaSettings() throws IOException {
         // The controller is apart, so that it can fence a killed broker before that is back.
@@ -260,7 +281,7 @@ final class Deployment implements AutoCloseable {
                 consumer.session.timeout.ms=6000
                 consumer.heartbeat.interval.ms=1000
                 """.formatted(
-                BROKER, PORT + 42, RELEASE.resolve("kafka-connect"), Reshape.installIn(dir.resolve("plugins"))));
+                        BROKER, PORT + 42, RELEASE.resolve("kafka-connect"), installPlugins()));
         Files.writeString(
                 dir.resolve("standalone.properties"), Files.readString(dir.resolve("worker.properties")) + """
                 offset.storage.file.filename=offsets

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -226,6 +227,78 @@ class SinkIT {
 
         assertThat(totalOnceCommitted(name, 2)).isEqualTo("[[1,9007199254740993]]");
         assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.getLast());
+    }
+
+    /** The first is named by its alias. */
+    @ParameterizedTest
+    @CsvSource({"foreign, OwnLoader", "foreign_named, io.surety.kafka.ExactConverter"})
+    void anotherMakersConverterSavesNoNumberThatItHasCast(String name, String converter) throws Exception {
+        List<String> values = List.of(
+                "{\"ts\": 1800000000, \"home\": 1, \"load\": 5}",
+                "{\"ts\": 1800000000, \"home\": 2, \"load\": 18446744073709551621}",
+                "{\"ts\": 1800000000, \"home\": 4, \"load\": 5}");
+        declare(name);
+        cluster.advanceClock(name, SECOND * 1000);
+        send(name, null, values);
+        connect(
+                name,
+                Map.of(
+                        "value.converter",
+                        converter,
+                        "value.converter.converter",
+                        OwnLoader.class.getName(),
+                        "value.converter.schemas.enable",
+                        "false"));
+
+        assertThat(totalOnceCommitted(name, 3)).isEqualTo("[[2,5]]");
+        assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.get(1));
+    }
+
+    @Test
+    void aStoppedSinkWithASendersIdLosesNoReading() throws Exception {
+        cluster.apply(
+                MANIFEST.replace("NAME", "declared")
+                        .replace("clock: manual", "outage: {lateness: 15m, senders: declared}"),
+                false);
+        createTopic("declared");
+        createTopic("declared-refused");
+        connect("declared", Map.of("surety.sender", "plant"));
+        long enrolled = System.currentTimeMillis() / 1000;
+        deployment.await("an idle partition's progress", () -> progressOf("plant:declared-0") > enrolled);
+        deployment.await(
+                "a stop",
+                () -> deployment.rest("PUT", "/connectors/declared/stop", null).statusCode() < 300);
+        deployment.await(
+                "the task to end",
+                () -> deployment
+                        .rest("GET", "/connectors/declared/status", null)
+                        .body()
+                        .contains("\"tasks\":[]"));
+
+        long second = System.currentTimeMillis() / 1000;
+        send("declared", null, List.of("{\"ts\": " + second + ", \"home\": 7, \"load\": 1}"));
+        // Well past the lateness.
+        Thread.sleep(5000);
+        assertThat(progressOf("plant:declared-0")).isLessThanOrEqualTo(second);
+        deployment.await(
+                "a restart",
+                () -> deployment
+                                .rest("PUT", "/connectors/declared/resume", null)
+                                .statusCode()
+                        < 300);
+        deployment.await("the sink to catch up", () -> progressOf("plant:declared-0") > second);
+
+        String result = cluster.get("/v1/tasks/declared_total/results?limit=1&from=" + (second + 1));
+        assertThat(JsonMapper.shared().readTree(result).path("rows")).hasToString("[[1,7]]");
+    }
+
+    private static long progressOf(String sender) throws Exception {
+        return JsonMapper.shared().readTree(cluster.view()).findValues("senders").stream()
+                .flatMap(JsonNode::valueStream)
+                .filter(each -> each.path("id").asString("").equals(sender))
+                .mapToLong(each -> each.path("through").asLong(0))
+                .max()
+                .orElse(0);
     }
 
     @Test
