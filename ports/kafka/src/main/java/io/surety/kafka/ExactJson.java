@@ -59,9 +59,10 @@ record ExactJson(Converter ofEnvelopes, Parsing parsing, boolean isKey, boolean 
     /** The items of an array or map share their schema, so they become text together. */
     private void retype(List<Leaf> leaves) {
         Set<JsonNode> toText = Collections.newSetFromMap(new IdentityHashMap<>());
+        // A transform may compute with a value, so there 2.10 stays a number.
+        boolean spellingCounts = isKey || !transformed;
         for (Leaf leaf : leaves) {
-            // A transform may compute with a value, so there 2.10 stays a number.
-            if (isLeftOut(leaf) || !(transformed && !isKey ? leaf.fits() : leaf.isKept())) {
+            if (isLeftOut(leaf) || !(spellingCounts ? leaf.isKept() : leaf.fits())) {
                 if (leaf.schema().isObject()) {
                     toText.add(leaf.schema());
                 } else {

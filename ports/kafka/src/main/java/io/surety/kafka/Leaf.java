@@ -3,6 +3,7 @@ package io.surety.kafka;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -14,6 +15,8 @@ import tools.jackson.databind.JsonNode;
  * @param replace puts another value in its place
  */
 record Leaf(String field, JsonNode schema, JsonNode sent, Consumer<JsonNode> replace) {
+    private static final Pattern WHOLE = Pattern.compile("-?\\d+");
+
     boolean isPresent() {
         return !sent.isNull() && !sent.isMissingNode();
     }
@@ -29,7 +32,7 @@ record Leaf(String field, JsonNode schema, JsonNode sent, Consumer<JsonNode> rep
     Object made() {
         String spelling = OwnJson.spellingOf(sent);
         BigDecimal number = spelling == null ? BigDecimal.ZERO : new BigDecimal(spelling);
-        String natural = spelling == null ? "" : spelling.matches("-?\\d+") ? "int64" : "double";
+        String natural = spelling == null ? "" : WHOLE.matcher(spelling).matches() ? "int64" : "double";
         return switch (schema.path("type").asString(natural)) {
             case "int8" -> number.byteValue();
             case "int16" -> number.shortValue();

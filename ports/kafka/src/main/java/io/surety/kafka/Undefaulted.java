@@ -17,7 +17,7 @@ final class Undefaulted {
     private static final int MAX_SCHEMAS = 10_000;
 
     /** A copy that is under way is here as its builder, since a schema may contain itself. */
-    private final Map<Schema, Schema> copies = new IdentityHashMap<>();
+    private final IdentityHashMap<Schema, Schema> copies = new IdentityHashMap<>();
 
     SchemaAndValue of(SchemaAndValue given) {
         if (given.schema() == null) {

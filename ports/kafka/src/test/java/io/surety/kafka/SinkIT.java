@@ -212,15 +212,12 @@ class SinkIT {
         List<String> values = List.of(
                 "{\"ts\": 1800000000, \"h\": 9007199254740993.0, \"w\": 5, \"sim\": 18446744073709551621}",
                 "{\"ts\": 1800000000, \"h\": 2, \"sim\": 5, \"w\": 18446744073709551621}");
-        declare(name);
-        cluster.advanceClock(name, SECOND * 1000);
-        send(name, null, values);
-        connect(
+        convert(
                 name,
+                converter,
+                values,
                 Map.of(
-                        "value.converter", converter,
                         "value.converter.converter", "org.apache.kafka.connect.json.JsonConverter",
-                        "value.converter.schemas.enable", "false",
                         "transforms", "r",
                         "transforms.r.type", Reshape.class.getName(),
                         "transforms.r.renames", "w:load,h:home"));
@@ -237,21 +234,20 @@ class SinkIT {
                 "{\"ts\": 1800000000, \"home\": 1, \"load\": 5}",
                 "{\"ts\": 1800000000, \"home\": 2, \"load\": 18446744073709551621}",
                 "{\"ts\": 1800000000, \"home\": 4, \"load\": 5}");
-        declare(name);
-        cluster.advanceClock(name, SECOND * 1000);
-        send(name, null, values);
-        connect(
-                name,
-                Map.of(
-                        "value.converter",
-                        converter,
-                        "value.converter.converter",
-                        OwnLoader.class.getName(),
-                        "value.converter.schemas.enable",
-                        "false"));
+        convert(name, converter, values, Map.of("value.converter.converter", OwnLoader.class.getName()));
 
         assertThat(totalOnceCommitted(name, 3)).isEqualTo("[[2,5]]");
         assertThat(letters(name, 1)).extracting(ConsumerRecord::value).containsOnly(values.get(1));
+    }
+
+    private static void convert(String name, String converter, List<String> values, Map<String, String> further)
+            throws Exception {
+        declare(name);
+        cluster.advanceClock(name, SECOND * 1000);
+        send(name, null, values);
+        Map<String, String> settings = new HashMap<>(further);
+        settings.putAll(Map.of("value.converter", converter, "value.converter.schemas.enable", "false"));
+        connect(name, settings);
     }
 
     @Test
