@@ -124,8 +124,8 @@ def unprovable_rows(user: User) -> None:
 
     user.upgrade()
     user.seal(50)
-    # The clock was `lateness` past the seal, and a partial sum may be of any second up to the clock.
-    for name, last in {"shuffled": 35, "of_filtered": 29, "local": 20, "filtered": 20}.items():
+    # Partial sums are in doubt through the second that the clock was in.
+    for name, last in {"shuffled": 30, "of_filtered": 29, "local": 20, "filtered": 20}.items():
         doubtful = [end for end in range(20, 51) if user.doubts(name, end) == ["miscounted"]]
         expect(f"the doubts of {name}", doubtful, list(range(21, last + 1)))
 
