@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A label's coverage is held against the share of the true rows that its result has. */
@@ -55,22 +54,21 @@ class CoverageOfRowsTest {
         assertThat(partialResults("few", 20)).isNotEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "only their readings would tell whether silent homes have rows",
-            withExceptions = AssertionError.class)
-    void butNoneThatItsFilterLeavesOut() {
+    /** A limit: only their readings would tell whether silent homes have rows. It has 40 of 50 rows, and can show 40 of 60. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.65, 0.75})
+    void evenThoseThatItsFilterLeavesOut(double least) {
         fleet.start();
         fleet.silent = home -> home < 20;
         fleet.run(10);
         fleet.apply(3, """
                   some:
                     sql: SELECT home, SUM(load) AS total FROM $rows WHERE home >= 10 GROUP BY window_end, home
-                    contract: {ceiling: 4s, fallback: {min_coverage: 0.75}}
-                """);
+                    contract: {ceiling: 4s, fallback: {min_coverage: %s}}
+                """.formatted(least));
         endTheSilenceAfter(10);
 
-        assertThat(partialResults("some", 50)).isNotEmpty();
+        assertThat(partialResults("some", 50).isEmpty()).isEqualTo(least > 2.0 / 3);
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last devices to come back from a lost node are too few to make their second short. The lateness is 3 s. */
@@ -68,16 +70,17 @@ class LatecomersTest {
         assertThat(refused).isZero();
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
-    void aLoneStragglerIsAwaitedIfANodeWasKilled() {
-        assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).kill());
+    /** Nothing else tells whose devices a lost node had. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneStragglerIsAwaitedIfANodeWasKilledOnlyIfItDeclares(boolean declared) {
+        assertStragglerAfter(() -> live.cluster.machine(2).kill(), declared);
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing tells whose devices a lost node had", withExceptions = AssertionError.class)
-    void aLoneStragglerIsAwaitedIfANodeWasPaused() {
-        assertStragglerIsAwaitedAfter(() -> live.cluster.machine(2).pause(30_000));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneStragglerIsAwaitedIfANodeWasPausedOnlyIfItDeclares(boolean declared) {
+        assertStragglerAfter(() -> live.cluster.machine(2).pause(30_000), declared);
     }
 
     @Test
@@ -126,14 +129,17 @@ class LatecomersTest {
         assertThat(delaysMs.subList(1, delaysMs.size())).allMatch(delayMs -> delayMs < 300);
     }
 
-    private void assertStragglerIsAwaitedAfter(Runnable fault) {
+    private void assertStragglerAfter(Runnable fault, boolean declared) {
+        if (declared) {
+            live.simulation.await(live.cluster.gateway(2).declareProgress("readings", "straggler", slide - 1));
+        }
         comeBack(slide - 2, -500, 1);
         stayAway(9_000);
         fault.run();
         live.simulation.runFor(15_000);
 
         assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
-        assertThat(refused).isZero();
+        assertThat(refused > 0).as("%d refused", refused).isEqualTo(!declared);
     }
 
     private void settle() {

@@ -4,6 +4,7 @@ import io.surety.ingest.SenderProgress;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
 import io.surety.platform.Network;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes tell and ask the controller of senders that declare their progress. */
@@ -12,6 +13,8 @@ public final class SenderCalls {
     public record Declare(long streamId, String sender, long through) {}
 
     /**
+     * The controller's answer to that.
+     *
      * @param through the most that the sender is known to have declared
      * @param number that of its enrolment
      * @param enrolments how many the stream has had by {@code version} of the control state
@@ -33,10 +36,13 @@ public final class SenderCalls {
 
         /** Which of several equally slow senders is named changes too often to count. */
         public boolean saysTheSameAs(Standing other) {
-            return enrolments == other.enrolments
-                    && (slowest == null || other.slowest == null
-                            ? slowest == null && other.slowest == null
-                            : slowest.through() == other.slowest.through() && slowest.heard() == other.slowest.heard());
+            if (enrolments != other.enrolments) {
+                return false;
+            }
+            if (slowest == null || other.slowest == null) {
+                return Objects.equals(slowest, other.slowest);
+            }
+            return slowest.through() == other.slowest.through() && slowest.heard() == other.slowest.heard();
         }
     }
 

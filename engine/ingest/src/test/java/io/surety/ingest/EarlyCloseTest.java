@@ -95,22 +95,26 @@ class EarlyCloseTest {
         drain(first, back, 700, HOMES);
     }
 
-    @Test
-    @ExpectedToFail(value = "a short gap looks like readings that were lost", withExceptions = AssertionError.class)
-    void soDoesAFewHomesGapWithinAHoldForOthers() {
+    /** Undeclared, a short gap looks like readings that were lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAFewHomesGapWithinAHoldForOthersIfItIsDeclared(boolean declared) {
         run(10, 800);
+        stream.declaredThrough = declared ? slide() - 1 : null;
         long gap = run(4, 795);
         long back = run(15, 800);
 
-        drain(gap, back, 795, 800);
+        assertGets(declared ? Verdict.SAVED : Verdict.LATE, gap, back, 795, 800);
     }
 
-    @Test
-    @ExpectedToFail(value = "a short gap looks like readings that were lost", withExceptions = AssertionError.class)
-    void aBacklogThatLeavesOutOneSecondMaySendItLater() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogThatLeavesOutOneSecondMaySendItLaterIfItIsDeclared(boolean declared) {
+        stream.declaredThrough = declared ? slide() + 9 : null;
         long leftOut = drainAllButOneSecond();
 
-        drain(leftOut, leftOut + 1, 700, 800);
+        assertThat(stream.declaredThrough).isIn(null, leftOut - 1);
+        assertGets(declared ? Verdict.SAVED : Verdict.LATE, leftOut, leftOut + 1, 700, 800);
     }
 
     @Test
@@ -285,9 +289,13 @@ class EarlyCloseTest {
     }
 
     private void drain(long first, long end, int fromHome, int toHome) {
+        assertGets(Verdict.SAVED, first, end, fromHome, toHome);
+    }
+
+    private void assertGets(Verdict verdict, long first, long end, int fromHome, int toHome) {
         ReadingBatch backlog = new ReadingBatch(PLUGS, 0);
         LongStream.range(first, end).forEach(slide -> backlog.addRows(readings(slide, fromHome, toHome)));
-        assertThat(stream.send(backlog)).isEqualTo(Verdicts.allSaved(backlog.size()));
+        assertThat(stream.send(backlog).count(verdict)).isEqualTo(backlog.size());
     }
 
     private Verdict straggler(long slide, long home) {

@@ -18,6 +18,7 @@ final class FleetRun {
     int lostReadings;
     int ticksHeld;
     private final FleetTrace trace;
+    private boolean declaring;
 
     FleetRun(FleetTrace trace, int partitions, Outage outage) {
         this.trace = trace;
@@ -26,6 +27,12 @@ final class FleetRun {
         stream.limits.add(new Terms(Long.MIN_VALUE, 0, Timing.of(PLUGS, outage)));
         stream.host.simulation().runFor(300);
         firstSlide = StreamSchema.slideOf(stream.clockMs());
+    }
+
+    /** Has the fleet declare its progress at each tick. */
+    FleetRun declaring() {
+        declaring = true;
+        return this;
     }
 
     /** @param onVerdict hears whether each row was saved */
@@ -44,6 +51,12 @@ final class FleetRun {
                     next++;
                 }
                 send(rows.subList(first, next), onVerdict);
+            }
+            if (declaring) {
+                int unsent = rows.subList(next, rows.size()).stream()
+                        .mapToInt(FleetTrace.Row::second)
+                        .reduce(tick, Math::min);
+                stream.declaredThrough = firstSlide + unsent - 1;
             }
             stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
         }

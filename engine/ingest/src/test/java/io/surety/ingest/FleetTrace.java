@@ -110,6 +110,14 @@ final class FleetTrace {
         Arrays.setAll(live[key], second -> second >= from && second < to ? 1 : 0);
     }
 
+    /** One key keeps its readings of the seconds [from, to), and then sends them at once. */
+    void delay(int key, int from, int to) {
+        for (int second = from; second < to; second++) {
+            backlog.add(new Row(to + lag, 1, second, key, live[key][second]));
+            live[key][second] = 0;
+        }
+    }
+
     /** The last keys stay off until some others stop at a second, and then take their places. */
     FleetTrace withReplacements(int count, int at, int laterBy) {
         for (int key = 0; key < count; key++) {

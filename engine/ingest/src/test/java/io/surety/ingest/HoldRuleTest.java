@@ -11,6 +11,7 @@ import io.surety.ingest.leader.Rolls;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.protocol.Outage;
 import io.surety.reference.ShortSeconds;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Made-up fleets of every kind, on one partition and on three. */
 class HoldRuleTest {
     private static final Outage OUTAGE = new Outage(0.95, 300_000);
+    private static final Outage SILENT = new Outage(0.95, 300_000, Outage.Keys.SILENT);
 
     @ParameterizedTest
     @EnumSource
@@ -92,15 +94,23 @@ class HoldRuleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a key with no rhythm owes nothing", withExceptions = AssertionError.class)
-    void aThirdOfAFleetThatReportsOnChangeLosesNoBacklog() {
-        assertThat(play(new FleetTrace(Kind.ON_CHANGE, 30, 200, 1).withOutage(0.3, 120, 150, Order.OLDEST_FIRST))
-                        .lostReadings)
-                .isZero();
+    void aThirdOfAFleetThatReportsOnChangeLosesNoBacklogOnlyIfItDeclares() {
+        assertLosesOnlyUndeclared(
+                new FleetTrace(Kind.ON_CHANGE, 30, 200, 1).withOutage(0.3, 120, 150, Order.OLDEST_FIRST), OUTAGE);
     }
 
     @Test
-    void norDoesAYoungFleetOfThreeSlowKeys() {
+    void aLargeHomeThatStopsOverSomeSecondsAmongSuchKeysLosesNoBacklogOnlyIfItDeclares() {
+        FleetTrace trace = new FleetTrace(Kind.ON_CHANGE, 5_000, 200, 1);
+        for (int key = 0; key < 60; key++) {
+            trace.makeSteady(key, 0, 0, 200);
+            trace.delay(key, 120 + key / 15, 150);
+        }
+        assertLosesOnlyUndeclared(trace, OUTAGE);
+    }
+
+    @Test
+    void aYoungFleetOfThreeSlowKeysLosesNoBacklog() {
         assertThat(play(new FleetTrace(Kind.MINUTE, 3, 450, 1).withOutage(1, 250, 370, Order.OLDEST_FIRST))
                         .lostReadings)
                 .isZero();
@@ -135,22 +145,36 @@ class HoldRuleTest {
     }
 
     @Test
-    void homesThatChurnLoseNoBacklogWhenSecondsCloseEarly() {
-        assertLosesNothingEarly(Kind.CHURN);
+    void underSendersDeclaredItIsNot() {
+        Outage declared = new Outage(0.95, 300_000, Outage.Keys.ALL, Outage.Senders.DECLARED);
+        FleetRun run = new FleetRun(new FleetTrace(Kind.CHURN, 8, 400, 2), 1, declared).declaring();
+        assertThat(run.play(_ -> {}, (_, _) -> {}).ticksHeld).isZero();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its home reports, and nothing shows that it is back",
-            withExceptions = AssertionError.class)
-    void norDoesOnePlugThatResumesWhileItAloneIsCutOff() {
-        assertLosesNothingEarly(Kind.HOME_CHURN);
+    void homesThatChurnLoseNoBacklogWhenSecondsCloseEarly() {
+        assertThat(new FleetRun(cutOff(Kind.CHURN), 1, SILENT).play(_ -> {}, (_, _) -> {}).lostReadings)
+                .isZero();
     }
 
-    private static void assertLosesNothingEarly(Kind kind) {
-        FleetTrace trace = new FleetTrace(kind, 500, 260, 1).withOutage(0.3, 150, 210, Order.OLDEST_FIRST);
-        FleetRun run = new FleetRun(trace, 1, new Outage(0.95, 300_000, Outage.Keys.SILENT));
-        assertThat(run.play(_ -> {}, (_, _) -> {}).lostReadings).isZero();
+    /** Its home reports, and nothing else shows that it is back. */
+    @Test
+    void onePlugThatResumesWhileItAloneIsCutOffLosesNoBacklogOnlyIfItDeclares() {
+        assertLosesOnlyUndeclared(cutOff(Kind.HOME_CHURN), SILENT);
+    }
+
+    private static FleetTrace cutOff(Kind kind) {
+        return new FleetTrace(kind, 500, 260, 1).withOutage(0.3, 150, 210, Order.OLDEST_FIRST);
+    }
+
+    private static void assertLosesOnlyUndeclared(FleetTrace trace, Outage outage) {
+        assertThat(new FleetRun(trace, 1, outage).play(_ -> {}, (_, _) -> {}).lostReadings)
+                .isPositive();
+        FleetRun declared = new FleetRun(trace, 1, outage)
+                .declaring()
+                .play(_ -> {}, (_, saved) -> assertThat(saved).isTrue());
+        assertThat(declared.lostReadings).isZero();
+        assertThat(declared.stream.partitions).allMatch(partition -> partition.hold() == null);
     }
 
     private static FleetRun play(FleetTrace trace) {
@@ -163,7 +187,11 @@ class HoldRuleTest {
         if (stream.partitions.stream().anyMatch(partition -> partition.closedThrough() >= slide)) {
             return;
         }
-        PartitionMachine machine = (PartitionMachine) stream.groups.getFirst().machine;
+        // A partition counts its fleet as of its own hold if that is older than the asker's, which the model cannot.
+        PartitionMachine machine = stream.groups.stream()
+                .map(group -> (PartitionMachine) group.machine)
+                .min(Comparator.comparingLong(each -> each.holds().judgedSince(slide)))
+                .orElseThrow();
         Debts.Second second = new Rolls(stream, machine)
                 .debts(slide, slide, machine.holds().habits().rhythms(), stream.clockMs())
                 .second();

@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.ingest.hold.SilentHold;
 import io.surety.ingest.machine.PartitionMachine;
@@ -31,6 +32,8 @@ final class MeteredHomes {
     final TestStream stream;
     final int periodMs;
     final NavigableSet<Long> refusedTimesMs = new TreeSet<>();
+    /** Whether they declare their progress. */
+    boolean declaring;
 
     private final long[] nextMs;
     private final List<Silence> silences = new ArrayList<>();
@@ -76,6 +79,13 @@ final class MeteredHomes {
         for (int second = 0; second < seconds; second++) {
             IntStream.range(0, nextMs.length).forEach(this::measure);
             send(unsent.headMap(nowMs(), true));
+            if (declaring) {
+                stream.declaredThrough = unsent.values().stream()
+                                .flatMap(List::stream)
+                                .mapToLong(row -> row[0])
+                                .reduce(nowMs(), Math::min)
+                        / 1_000;
+            }
             stream.host.simulation().runFor(1_300 - nowMs() % 1_000);
             for (FakeGroup group : stream.groups) {
                 SilentHold hold = ((PartitionMachine) group.machine).early().present();
@@ -104,6 +114,9 @@ final class MeteredHomes {
         Verdicts verdicts = stream.send(TestStream.plugs(rows));
         IntStream.range(0, rows.length)
                 .filter(row -> verdicts.of(row) != Verdict.SAVED)
-                .forEach(row -> refusedTimesMs.add(rows[row][0]));
+                .forEach(row -> {
+                    assertThat(verdicts.of(row)).isEqualTo(Verdict.LATE);
+                    refusedTimesMs.add(rows[row][0]);
+                });
     }
 }

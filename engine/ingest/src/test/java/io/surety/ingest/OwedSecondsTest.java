@@ -158,15 +158,17 @@ class OwedSecondsTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "a restore gives up the seconds of its gap", withExceptions = AssertionError.class)
-    void itsBacklogForThoseSecondsIsSaved() {
+    /** A limit: the old cluster may have acknowledged those readings, and then nobody will send them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsBacklogForThoseSecondsIsLate(boolean declared) {
         start(3, 300, 0, HOLD_MS);
         long first = slide();
+        stream.declaredThrough = declared ? first - 1 : null;
         run(8, _ -> false);
         stream.givenUpThrough = slide();
         run(3, _ -> false);
-        assertSaves(first, _ -> true);
+        assertThat(send(first, _ -> true).count(Verdict.LATE)).isEqualTo(300);
     }
 
     /** The fleet skips, so that some of its keys are next heard of in a second that refuses them. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.Outage;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +78,20 @@ class RandomSilencesTest {
         assertSavesFrom(atMs + 1_000, homes);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSilenceThatOutlastsItsHoldLosesOnlyWhatIsPastTheDeadline(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Outage outage = new Outage(0.95, 60_000, Outage.Keys.values()[seed / 4 % 2]);
+        MeteredHomes homes = new MeteredHomes(seed, 1 + seed % 3, PERIODS_MS[seed % 4], outage, 100);
+        homes.run(100);
+        long backAtMs = homes.nowMs() + random.nextInt(95_000, 145_000);
+        homes.silence(0, seed % 3 == 0 ? 100 : 20, homes.nowMs(), backAtMs, 0);
+        homes.run(170);
+
+        assertSavesFrom(backAtMs - 58_000, homes);
+    }
+
     /** The homes come on over 20 s, either at first or after a power cut. */
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 3", "false, 12"})
@@ -113,23 +129,28 @@ class RandomSilencesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aSmallSilenceInAYoungFleetThatHasLostAFewSeconds(int seconds) {
-        MeteredHomes homes = new MeteredHomes(1, 3, 1_000, new Outage(0.95, 25_000), 48);
+        MeteredHomes homes = youngFleet();
+        assertSavesFrom(silenceAfterLosing(seconds, homes), homes);
+    }
+
+    /** For a minute, its keys look like ones that report on change. */
+    @Test
+    void aSmallSilenceInAYoungFleetThatHasLostMoreMustBeDeclared() {
+        assertSavesOnlyIfDeclared(RandomSilencesTest::youngFleet, homes -> silenceAfterLosing(4, homes));
+    }
+
+    private static MeteredHomes youngFleet() {
+        return new MeteredHomes(1, 3, 1_000, new Outage(0.95, 25_000), 48);
+    }
+
+    /** Returns the time from which its backlog must be saved. */
+    private static long silenceAfterLosing(int seconds, MeteredHomes homes) {
         homes.run(12);
         long atMs = homes.nowMs();
         homes.powerCut(20, 36, atMs, atMs + 1_000L * seconds);
         homes.silence(0, 4, atMs + 35_000, atMs + 50_000, 0);
-
         homes.run(70);
-
-        assertSavesFrom(atMs + 36_000, homes);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "for a minute, its keys look like ones that report on change",
-            withExceptions = AssertionError.class)
-    void aSmallSilenceInAYoungFleetThatHasLostMore() {
-        aSmallSilenceInAYoungFleetThatHasLostAFewSeconds(4);
+        return atMs + 36_000;
     }
 
     @Test
@@ -145,31 +166,41 @@ class RandomSilencesTest {
         assertIsNotHeldWhileReplaced(60_000);
     }
 
+    /** It looks like a fleet that fades. */
     @Test
-    @ExpectedToFail(value = "it looks like a fleet that fades", withExceptions = AssertionError.class)
-    void aSilenceThatSpreadsByOneHomeAtATime() {
-        MeteredHomes homes = new MeteredHomes(1, 3, 3_000, new Outage(0.95, 900_000), 100);
-        homes.run(70);
-        long firstMs = homes.nowMs();
-        IntStream.range(0, 7)
-                .forEach(each -> homes.silence(each, each + 1, firstMs + 3_000L * each, firstMs + 50_000, 0));
-
-        homes.run(70);
-
-        assertSavesFrom(firstMs + 25_000, homes);
+    void aSilenceThatSpreadsByOneHomeAtATimeMustBeDeclared() {
+        assertSavesOnlyIfDeclared(() -> new MeteredHomes(1, 3, 3_000, new Outage(0.95, 900_000), 100), homes -> {
+            homes.run(70);
+            long firstMs = homes.nowMs();
+            IntStream.range(0, 7)
+                    .forEach(each -> homes.silence(each, each + 1, firstMs + 3_000L * each, firstMs + 50_000, 0));
+            homes.run(70);
+            return firstMs + 25_000;
+        });
     }
 
+    /** It looks like a few homes that have left. */
     @Test
-    @ExpectedToFail(value = "it looks like a few homes that have left", withExceptions = AssertionError.class)
-    void aSmallSenderThatIsFurtherBehindThanTheRestOfAHold() {
-        MeteredHomes homes = fleet(5, 900_000);
-        long firstMs = homes.nowMs();
-        homes.silence(0, 30, firstMs, firstMs + 10_000, 0);
-        homes.silence(30, 33, firstMs, firstMs + 29_000, 0);
+    void aSmallSenderThatIsFurtherBehindThanTheRestOfAHoldMustDeclare() {
+        assertSavesOnlyIfDeclared(() -> fleet(5, 900_000), homes -> {
+            long firstMs = homes.nowMs();
+            homes.silence(0, 30, firstMs, firstMs + 10_000, 0);
+            homes.silence(30, 33, firstMs, firstMs + 29_000, 0);
+            homes.run(50);
+            return firstMs + 1_000;
+        });
+    }
 
-        homes.run(50);
+    /** @param history returns a time past which the undeclared fleet has readings refused */
+    private static void assertSavesOnlyIfDeclared(Supplier<MeteredHomes> fleet, ToLongFunction<MeteredHomes> history) {
+        MeteredHomes undeclared = fleet.get();
+        long fromMs = history.applyAsLong(undeclared);
+        assertThat(undeclared.refusedTimesMs.tailSet(fromMs / 1_000 * 1_000)).isNotEmpty();
 
-        assertSavesFrom(firstMs + 1_000, homes);
+        MeteredHomes declared = fleet.get();
+        declared.declaring = true;
+        var _ = history.applyAsLong(declared);
+        assertSavesFrom(0, declared);
     }
 
     /** Half of 400 homes report at a time. */

@@ -41,6 +41,7 @@ class ReplacedKeysTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private int periodMs = 1_000;
     private boolean skipping;
+    private boolean declaring;
     private Outage.Keys keys = Outage.Keys.ALL;
     private int refused;
     private int secondsHeld;
@@ -131,6 +132,14 @@ class ReplacedKeysTest {
         assertThat(refused).isPositive();
     }
 
+    @Test
+    void unlessItsSenderDeclaresItsProgress() {
+        declaring = true;
+        add(100, _ -> AT);
+        cutOff(0, 100, AT);
+        assertSavesTheBacklog();
+    }
+
     private void add(int count, IntUnaryOperator firstSecond) {
         for (int plug = 0; plug < count; plug++) {
             plugs.add(new Plug(plugs.size() / 10, plugs.size(), firstSecond.applyAsInt(plug)));
@@ -181,6 +190,14 @@ class ReplacedKeysTest {
             }
             refused +=
                     stream.send(TestStream.plugs(rows.toArray(long[][]::new))).count(Verdict.LATE);
+            if (declaring) {
+                int now = second;
+                stream.declaredThrough = startMs / 1_000
+                        + plugs.stream()
+                                .filter(plug -> plug.backAt > now)
+                                .mapToInt(plug -> plug.awayFrom)
+                                .reduce(now, Math::min);
+            }
             stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
         }
         Replay.check(stream, 0);

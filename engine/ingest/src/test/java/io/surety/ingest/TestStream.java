@@ -5,6 +5,7 @@ import io.surety.ingest.replica.Partition;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -50,6 +51,9 @@ final class TestStream implements PartitionContext, PartitionListener {
     long shareOfFreeBytes = Long.MAX_VALUE;
     long floor = Long.MIN_VALUE;
     long givenUpThrough = Long.MIN_VALUE;
+    /** Null unless the fleet's one sender is enrolled. */
+    Long declaredThrough;
+
     /** The chance that a loan request is lost, that its reply is, and that it arrives twice. */
     double loanFaults;
 
@@ -161,6 +165,16 @@ final class TestStream implements PartitionContext, PartitionListener {
     @Override
     public long givenUpThrough() {
         return givenUpThrough;
+    }
+
+    @Override
+    public SenderProgress senders() {
+        return declaredThrough == null
+                ? SenderProgress.NONE
+                : new SenderProgress(
+                        limits.getLast().timing().outage().senders() == Outage.Senders.DECLARED,
+                        new SenderProgress.Slowest("fleet", declaredThrough, true),
+                        null);
     }
 
     @Override

@@ -88,9 +88,12 @@ public final class ShortSeconds {
         /** Nothing tells which keys of a second were replaced, so some of them are by their share. */
         long among(Stream<Habit> some) {
             return tally(some.filter(Habit::isProven).map(Habit::missed)).entrySet().stream()
-                    .filter(each -> replaced.containsKey(each.getKey()))
-                    .mapToLong(each -> each.getValue() * replaced.get(each.getKey()) / stopped.get(each.getKey()))
+                    .mapToLong(each -> among(each.getKey(), each.getValue()))
                     .sum();
+        }
+
+        long among(long second, long keys) {
+            return keys * replaced.getOrDefault(second, 0L) / stopped.getOrDefault(second, 1L);
         }
     }
 
@@ -306,8 +309,7 @@ public final class ShortSeconds {
         });
         NavigableMap<Long, Long> stops = tally(
                 habits.stream().filter(habit -> habit.isInArrears(asked)).map(habit -> habit.last + habit.longest));
-        swaps.replaced.forEach((second, replaced) ->
-                stops.computeIfPresent(second, (_, keys) -> keys - keys * replaced / swaps.stopped.get(second)));
+        stops.replaceAll((second, keys) -> keys - swaps.among(second, keys));
         stops.values().removeIf(keys -> keys == 0);
         changes.replaceAll(
                 (second, change) -> change - Math.clamp(change, 0, swaps.successors.getOrDefault(second, 0L)));

@@ -46,11 +46,14 @@ public final class Habits {
     }
 
     /**
-     * An open slide is judged by what the fleet did before this one. That is the slide itself, but for half a minute after
-     * a hold has begun to run out, so that an outage which is a little too long loses only its first seconds.
+     * An open slide is judged by what the fleet did before this one. That is the slide itself, unless a hold is running out.
+     * All the slides that it held half a minute later are then still owed, so that an outage which is too long loses only
+     * those that are past their deadlines.
+     *
+     * @param heldSlides how many a hold has as it runs out
      */
-    public long judgedSince(long slide) {
-        return slide < expiredFrom + RecentCounts.UNPROVEN_SECONDS ? expiredFrom : slide;
+    public long judgedSince(long slide, long heldSlides) {
+        return slide < expiredFrom + RecentCounts.UNPROVEN_SECONDS + heldSlides ? expiredFrom : slide;
     }
 
     /** The newest slide whose readings have usually begun to come by a time. A fleet that always lags is not silent. */
@@ -75,7 +78,7 @@ public final class Habits {
      *
      * @param askedAfter another partition may yet ask about the slides past this one
      */
-    public void closing(long through, boolean expired, long askedAfter) {
+    public void closing(long through, boolean expired, long heldSlides, long askedAfter) {
         if (expiredFrom != Long.MIN_VALUE && !expired) {
             writeOffThrough(store.closedThrough());
         }
@@ -84,11 +87,11 @@ public final class Habits {
         } else if (expiredFrom == Long.MIN_VALUE) {
             expiredFrom = store.closedThrough() + 1;
         }
-        if (expired && judgedSince(through + 1) > through) {
+        if (expired && judgedSince(through + 1, heldSlides) > through) {
             writeOffThrough(through);
         }
         rhythms.learnThrough(through, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
-        closed.forgetThrough(askedAfter - RecentCounts.SECONDS - RecentCounts.UNPROVEN_SECONDS);
+        closed.forgetThrough(askedAfter - heldSlides - RecentCounts.SECONDS - RecentCounts.UNPROVEN_SECONDS);
     }
 
     /** Stops waiting for the keys that stopped in the slides up to one. */

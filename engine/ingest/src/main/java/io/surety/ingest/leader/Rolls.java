@@ -42,7 +42,7 @@ public final class Rolls {
                 rhythms,
                 new Debts.Second(
                         slide,
-                        habits().judgedSince(oldestOpen),
+                        machine.holds().judgedSince(oldestOpen),
                         knownAfter(),
                         Math.max(slide, habits().horizon(clockMs)),
                         machine.spec().child() ? machine.spec().origin() + SLIDES_TO_MEET_KEYS : Long.MIN_VALUE,
@@ -87,7 +87,7 @@ public final class Rolls {
         boolean full = allowances.isRefusing(slide);
         long givenUp = full ? Long.MAX_VALUE : context.givenUpThrough();
         // The keys that an earlier open second waits for have not left.
-        long waitsSince = habits().judgedSince(store.closedThrough() + 1);
+        long waitsSince = machine.holds().judgedSince(store.closedThrough() + 1);
         RecentCounts before = RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0);
         long readings = habits().readingsIn(slide);
         // One that has closed early for all who are missing counts as having what is usual.

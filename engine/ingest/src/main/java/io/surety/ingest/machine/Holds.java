@@ -162,12 +162,25 @@ public final class Holds {
         Outage outage = cutoffs.timing().outage();
         boolean expired = outage != null && through * 1000 + outage.latenessMs() <= clockMs;
         habits.closing(
-                through, expired, old != null ? through - old.closedCounts().size() : lendsAfter);
+                through,
+                expired,
+                entryVersion < Formats.OWED_TO_DEADLINES ? 0 : mostHeldSlides(),
+                old != null ? through - old.closedCounts().size() : lendsAfter);
         habits.rhythms().forgetWhatIsNewerThan(entryVersion);
         if (outage == null || cutoffs.isBackfilling()) {
             habits.writeOffThrough(through);
         }
         backlog.forgetThrough(through);
+    }
+
+    /** See {@link Habits#judgedSince}. */
+    public long judgedSince(long slide) {
+        return habits.judgedSince(slide, mostHeldSlides());
+    }
+
+    private long mostHeldSlides() {
+        Outage outage = cutoffs.timing().outage();
+        return outage == null ? 0 : outage.latenessMs() / 1000;
     }
 
     public long closedEverywhere() {
