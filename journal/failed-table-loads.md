@@ -16,6 +16,8 @@
 
 ## A load that is killed
 
+[Ranks](ranks.md) have replaced these notes, and cured what this section says cannot be.
+
 A load now notes its time in the state directory before it sends a row, if that time is still to come. The next load of the table on that machine dates its rows after it. A file whose rows all have times of their own no longer waits at all.
 
 **What cannot be cured.** A row dated 30 s ahead may be a killed load's, which a change made now should replace. Or it may be a planned tariff, which must outlast that change. The table holds the same row in both. So a change from another machine, or with a time of its own, is still undone if it is made before the killed load takes effect.

@@ -2,7 +2,7 @@
 
 An independent test of the Kafka sink wrote rows with times in whole seconds. A home that was deleted and written again within a second stayed deleted. One that was written and then deleted stayed. Neither had a dead letter.
 
-**It is open.** Two fixes were built and taken out. The last form of the first is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change). [The second](#a-copy-beside-the-change) is `TableOrder` in `b1413460`.
+**It is cured by [ranks](ranks.md).** Before that, two fixes were built and taken out. The last form of the first is `TableOrder` and `RunUp` in commit `c0b477bc` (`3642dea6` is the same change). [The second](#a-copy-beside-the-change) is `TableOrder` in `b1413460`.
 
 **Cause.** A table goes by times. A row has its own, but a tombstone has only Kafka's.
 

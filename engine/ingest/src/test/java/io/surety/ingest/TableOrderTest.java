@@ -255,6 +255,24 @@ class TableOrderTest {
     }
 
     @Test
+    void aRecordsSecondCopyAtTheVeryTimeOfALoadIsCancelledWithTheFirst() {
+        send(new Change("b", startMs + 9000, 1L, Rank.ofLoad(startMs)));
+        send(row(9000, 4), row(9000, 4), tombstone(8000));
+        assertThat(fusesAt(8, 9)).containsOnlyNulls();
+    }
+
+    @Test
+    void onlyABatchWithARankHasTheNewFormat() {
+        ReadingBatch batch = batchOf(List.of(ordinary(0, 1L), tombstone(0)));
+        assertThat(batch.encode()[0]).isEqualTo((byte) 2);
+        batch.truncate(1);
+        assertThat(batch.encode())
+                .startsWith(1)
+                .isEqualTo(batchOf(List.of(ordinary(0, 1L))).encode());
+        assertThat(batch.rankOf(batch.addRow())).isNull();
+    }
+
+    @Test
     void ranksGiveBackTheirRoom() {
         Partition partition = table.partitions.getFirst();
         send(IntStream.range(0, 3_000)
@@ -368,7 +386,7 @@ class TableOrderTest {
                 : 0;
     }
 
-    private Receipt ingest(int partition, List<Change> changes) {
+    private static ReadingBatch batchOf(List<Change> changes) {
         ReadingBatch batch = new ReadingBatch(HOMES, 0);
         for (Change change : changes) {
             int row = batch.addRow();
@@ -380,6 +398,11 @@ class TableOrderTest {
             }
             batch.setRank(row, change.rank);
         }
+        return batch;
+    }
+
+    private Receipt ingest(int partition, List<Change> changes) {
+        ReadingBatch batch = batchOf(changes);
         Receipt receipt = table.host.await(table.partitions.get(partition).ingest(batch.encode()));
         // The first copy of a row that was once in the future.
         if (!receipt.sentBack().isEmpty()) {

@@ -80,6 +80,7 @@ final class Judge {
     private final Occupancy occupancy;
     private final FutureRefusals refusals;
 
+    private final BitSet keptDuplicates = new BitSet();
     private final Cursor[] cursors = new Cursor[CURSORS];
     private StreamSchema schema;
     private RowChecks checks;
@@ -212,20 +213,12 @@ final class Judge {
         savedInEntry += batch.size() - unsaved.length;
         if (table != null) {
             int[] saved = IntStream.range(0, batch.size())
-                    .filter(row -> isToBeKept(table, row, unsaved, findings))
+                    .filter(row -> Arrays.binarySearch(unsaved, row) < 0 || keptDuplicates.get(row))
                     .toArray();
             table.add(numbered.select(saved, keys), store.floor());
+            keptDuplicates.clear();
         }
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastOpenSlide());
-    }
-
-    /** A duplicate of a load's row is kept under its own rank, since that row may be void. */
-    private boolean isToBeKept(TableHistory history, int row, int[] unsaved, List<Finding> findings) {
-        int index = Arrays.binarySearch(unsaved, row);
-        return index < 0
-                || (findings.get(index) == Finding.DUPLICATE
-                        && history.loads().mayRepeatVoid(batch, row)
-                        && occupancy.hasRoom());
     }
 
     private long lastOpenSlide() {
@@ -288,7 +281,7 @@ final class Judge {
         SlideReadings readings = cursor.readings;
         Finding known = lookUp(keys, row, knownId, readings);
         if (known != null) {
-            return known;
+            return known == Finding.DUPLICATE && table != null ? judgeDuplicate(table, row) : known;
         }
         if (cursor.tooLate != null) {
             return cursor.tooLate;
@@ -370,6 +363,20 @@ final class Judge {
             topics.add(batch, row, tenure.after());
         }
         return null;
+    }
+
+    /** A duplicate of a load's row is kept under its own rank, since that row may be void. */
+    private Finding judgeDuplicate(TableHistory history, int row) {
+        if (history.loads().mayRepeatVoid(batch, row) && history.topics().verdictOn(batch, row, false) == null) {
+            if (!occupancy.hasRoom()) {
+                return Finding.NO_ROOM;
+            }
+            keptDuplicates.set(row);
+            if (topics != null) {
+                topics.add(batch, row, tenure.after());
+            }
+        }
+        return Finding.DUPLICATE;
     }
 
     /** A tombstone past the fence may stand between two changes that are not. */

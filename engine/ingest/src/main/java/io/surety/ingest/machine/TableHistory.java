@@ -57,6 +57,9 @@ public final class TableHistory {
     /** By slide past the floor, the deletions that were saved although there was no room. */
     private final TreeMap<Long, Integer> extraDeletions = new TreeMap<>();
 
+    /** The base has no later slide. It only spares reading it, and is not in a snapshot. */
+    private long baseThrough = Long.MAX_VALUE;
+
     private long allExtraDeletions;
     private long heapBytes;
     private int importedBuckets;
@@ -143,6 +146,7 @@ public final class TableHistory {
             boolean anyVoid = topics.hasVoidIn(changes.firstKey());
             changes.pollFirstEntry().getValue().forEach(page -> addToBase(anyVoid ? marked(page) : page, shortOfRoom));
         }
+        baseThrough = floor;
         topics.forgetThrough(floor);
         loads.forgetThrough(floor);
         while (!extraDeletions.isEmpty() && extraDeletions.firstKey() <= floor) {
@@ -172,14 +176,16 @@ public final class TableHistory {
      */
     public NavigableMap<Integer, Supplier<List<ReadingBatch>>> rowsIn(long slide, boolean whole) {
         Map<Integer, List<byte[]>> within = byBucket(changes.subMap(slide, true, slide, true));
-        boolean needsOlder = whole || loads.hasRowsIn(slide);
-        Map<Integer, List<byte[]>> before = needsOlder ? byBucket(changes.headMap(slide)) : Map.of();
+        // A load's row is void only for a change from after the load began.
+        long from =
+                whole ? Long.MIN_VALUE : loads.hasRowsIn(slide) ? StreamSchema.slideOf(loads.firstBeganMs()) : slide;
+        Map<Integer, List<byte[]>> before = byBucket(changes.subMap(from, slide));
         NavigableMap<Integer, Supplier<List<ReadingBatch>>> rows = new TreeMap<>();
         for (int bucket : whole ? IntStream.range(0, BUCKETS).boxed().toList() : within.keySet()) {
-            List<byte[]> older = needsOlder
-                    ? Stream.concat(base.get(bucket).stream(), before.getOrDefault(bucket, List.of()).stream())
-                            .toList()
-                    : List.of();
+            List<byte[]> older = Stream.concat(
+                            from < slide && from <= baseThrough ? base.get(bucket).stream() : Stream.of(),
+                            before.getOrDefault(bucket, List.of()).stream())
+                    .toList();
             List<byte[]> own = within.getOrDefault(bucket, List.of());
             if (!older.isEmpty() || !own.isEmpty()) {
                 rows.put(bucket, () -> rowsOf(older, own, whole));
@@ -224,6 +230,7 @@ public final class TableHistory {
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             noteExtraDeletions(in.getSigned(), in.getCount(Integer.MAX_VALUE));
         }
+        baseThrough = Long.MAX_VALUE;
         topics.clear();
         loads.clear();
         if (version >= Formats.RANKS) {
