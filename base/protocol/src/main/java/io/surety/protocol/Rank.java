@@ -29,7 +29,7 @@ public record Rank(Kind kind, long source, long position, boolean isVoid) {
 
     private static final List<Kind> KINDS = List.of(Kind.values());
 
-    /** @param source must never be used again for other records, as the name of a topic may be */
+    /** For a row of a record. Its source should never name other records, as a topic's name may. */
     public static Rank ofRecord(String source, long offset, boolean tombstone) {
         return new Rank(tombstone ? Kind.TOMBSTONE : Kind.RECORD, Routing.digestOf(source), offset, false);
     }
@@ -51,7 +51,7 @@ public record Rank(Kind kind, long source, long position, boolean isVoid) {
     public static void writeAll(ByteWriter out, @Nullable Rank[] ranks, int count) {
         long[] column = new long[count];
         for (ToLongFunction<Rank> field : List.<ToLongFunction<Rank>>of(Rank::code, Rank::source, Rank::position)) {
-            Arrays.setAll(column, row -> ranks[row] instanceof Rank rank ? field.applyAsLong(rank) : 0);
+            Arrays.setAll(column, row -> ranks[row] == null ? 0 : field.applyAsLong(ranks[row]));
             PackedLongs.write(out, column, 0, count);
         }
     }

@@ -303,7 +303,8 @@ public final class ReadingBatch {
     }
 
     public boolean isVoid(int row) {
-        return rankOf(row) instanceof Rank rank && rank.isVoid();
+        Rank rank = rankOf(row);
+        return rank != null && rank.isVoid();
     }
 
     /** Only a table's rows have ranks. Copies of the row keep it. */

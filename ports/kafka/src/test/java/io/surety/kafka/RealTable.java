@@ -20,6 +20,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.storage.SlideLog;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A partition's own machine, for a table of one key. Its clock stands still, so no second closes. */
@@ -62,7 +63,7 @@ final class RealTable implements PartitionListener {
     }
 
     /** Those after a time that a join would see, by their times. */
-    TreeMap<Long, String> changesFrom(long timeMs) {
+    NavigableMap<Long, String> changesFrom(long timeMs) {
         TreeMap<Long, String> changes = new TreeMap<>();
         for (long after = timeMs / 1000; machine.table().nextSlide(after) != Long.MAX_VALUE; ) {
             Extract extract = new TableExtracts(machine.table(), schema, HashRange.ALL, Integer.MAX_VALUE)

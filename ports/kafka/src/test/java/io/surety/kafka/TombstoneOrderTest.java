@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.TimestampType;
@@ -189,7 +190,7 @@ class TombstoneOrderTest {
         assertThat(changes().values()).containsExactly("deleted", "5");
     }
 
-    private TreeMap<Long, String> changes() {
+    private NavigableMap<Long, String> changes() {
         return table.changesFrom(0);
     }
 

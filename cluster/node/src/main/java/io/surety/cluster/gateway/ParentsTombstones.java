@@ -8,6 +8,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tombstone that a split's child saves may stand, in its topic, between two changes that the parent saves. So the parent is
@@ -30,16 +31,20 @@ final class ParentsTombstones {
 
     /** No parent takes a change for the slides up to this one, even in a hold. */
     static long surelyDueThrough(StreamEntry table, long clockMs) {
-        return table.definition().outage() instanceof Outage outage
+        Outage outage = table.definition().outage();
+        return outage != null
                 ? Math.floorDiv(clockMs - outage.latenessMs(), 1000)
                 : table.schema().closedThrough(clockMs);
+    }
+
+    private static boolean isTombstone(@Nullable Rank rank) {
+        return rank != null && rank.kind() == Rank.Kind.TOMBSTONE;
     }
 
     private static ReadingBatch.Part pastFence(PartitionEntry parent, ReadingBatch batch) {
         long[] timesMs = batch.longs(batch.schema().timeColumn());
         int[] rows = IntStream.range(0, batch.size())
-                .filter(row -> batch.rankOf(row) instanceof Rank rank
-                        && rank.kind() == Rank.Kind.TOMBSTONE
+                .filter(row -> isTombstone(batch.rankOf(row))
                         && StreamSchema.slideOf(timesMs[row]) > parent.through()
                         && parent.keys().contains(batch.hashOf(row)))
                 .toArray();

@@ -64,8 +64,8 @@ final class LoadOrder {
             for (int row = 0; row < rows.size(); row++) {
                 if (!rows.isVoid(row)) {
                     long rankMs = rankMsOf(rows, row);
-                    if (highestMs.mergeLong(rows.keyOf(row), rankMs, Math::max) > rankMs
-                            && rows.rankOf(row) instanceof Rank rank) {
+                    Rank rank = rows.rankOf(row);
+                    if (highestMs.mergeLong(rows.keyOf(row), rankMs, Math::max) > rankMs && rank != null) {
                         rows.setRank(row, rank.voided());
                     }
                 }
@@ -90,7 +90,8 @@ final class LoadOrder {
 
     private static long rankMsOf(ReadingBatch rows, int row) {
         long timeMs = timeMsOf(rows, row);
-        return rows.rankOf(row) instanceof Rank rank && !rank.ofTopic() ? Math.min(rank.position(), timeMs) : timeMs;
+        Rank rank = rows.rankOf(row);
+        return rank != null && !rank.ofTopic() ? Math.min(rank.position(), timeMs) : timeMs;
     }
 
     private static long timeMsOf(ReadingBatch rows, int row) {

@@ -2,7 +2,6 @@ package io.surety.ingest.machine;
 
 import io.surety.ingest.Extract;
 import io.surety.ingest.Formats;
-import io.surety.protocol.Rank;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
@@ -287,7 +286,7 @@ public final class TableHistory {
             if (!rows.isVoid(row)) {
                 newest.put(rows.keyOf(row), row);
             }
-            if (rows.rankOf(row) instanceof Rank rank && rank.ofTopic()) {
+            if (TopicOrder.rankOf(rows, row) != null) {
                 rows.setRank(row, null);
             }
         }

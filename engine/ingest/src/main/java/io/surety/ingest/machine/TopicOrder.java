@@ -167,7 +167,7 @@ final class TopicOrder {
 
     /** Whether a row would be void at once. It has then been overtaken, or its offset has been given out twice. */
     boolean isOutranked(ReadingBatch rows, int row) {
-        return rows.rankOf(row) != null && isOutranked(changeOf(rows, row, true));
+        return rankOf(rows, row) != null && isOutranked(changeOf(rows, row, true));
     }
 
     private boolean isOutranked(Change change) {
@@ -213,7 +213,8 @@ final class TopicOrder {
     /** Marks the ranks of the void ones among some saved rows. */
     ReadingBatch markVoid(ReadingBatch rows) {
         for (int row = 0; rows.hasRanks() && count > 0 && row < rows.size(); row++) {
-            if (rows.rankOf(row) instanceof Rank rank && rank.ofTopic()) {
+            Rank rank = rankOf(rows, row);
+            if (rank != null) {
                 Change change = changeOf(rows, row, true);
                 if (withIdentityOf(change).stream().anyMatch(own -> own.isOfRecordOf(change) && own.isVoid())) {
                     rows.setRank(row, rank.voided());
@@ -326,7 +327,13 @@ final class TopicOrder {
                 rows.sequenceOf(row),
                 digestOf(rows, row, valueColumns),
                 saved,
-                rows.rankOf(row) instanceof Rank rank && rank.ofTopic() ? rank : null);
+                rankOf(rows, row));
+    }
+
+    /** Null unless the row came from a topic. */
+    static @Nullable Rank rankOf(ReadingBatch rows, int row) {
+        Rank rank = rows.rankOf(row);
+        return rank != null && rank.ofTopic() ? rank : null;
     }
 
     private static long digestOf(ReadingBatch rows, int row, List<Integer> columns) {
