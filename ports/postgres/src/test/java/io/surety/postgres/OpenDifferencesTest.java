@@ -1,33 +1,45 @@
 package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** Where DuckDB would answer otherwise, a query gets PostgreSQL's answer, or an error that says what to write. It needs no PostgreSQL. */
 class OpenDifferencesTest extends Fixture {
-    private static final String CASES = """
-            ceil(-0.5::float8) | -0
-            '{"a": 1.50}'::json ->> 'a' | 1.50
-            1e-1 + 2e-1 = 3e-1 | t
-            regexp_replace('abc', 'a|ab+', 'x') | xc
-            v from (select 'a'::char(2) as v) a, (select 1) b where v like 'a_' | a\s
-            """;
-
-    @Test
-    @ExpectedToFail(value = "DuckDB answers these otherwise, with no error", withExceptions = AssertionError.class)
-    void givesPostgreSqlsAnswers() throws SQLException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            ceil(-0.5::float8), ceil(-1 / 2.0) @ -0|0
+            1e-1 + 2e-1 = 3e-1 @ t
+            timestamptz '2026-10-24 02:30:00' + interval '1 day' @ 2026-10-25 02:30:00+01
+            count(*) from loads where home in (select home from (select home::int from loads where load > 9) t) @ 90
+            "MWh", kwh from (select 1 as "mWh", 2 as "MWh", 3 as "kWh", 4 as kwh) t @ 2|4
+            count(*) from loads where load > '9.09851' @ 1
+            """)
+    void givesPostgreSqlsAnswers(String terms, String row) throws SQLException {
+        results.hasLostResults = false;
         ask("set time zone 'Europe/Berlin'");
-        assertAll(CASES.lines()
-                .map(line -> line.split(" \\| ", -1))
-                .map(parts -> () -> assertThat(ask("select " + parts[0])).containsExactly(parts[1])));
+        assertThat(ask("select " + terms)).containsExactly(row);
     }
 
-    @Test
-    @ExpectedToFail(value = "DuckDB's double is Infinity", withExceptions = AssertionError.class)
-    void aNumericMayPassTheRangeOfAFloat() throws SQLException {
-        assertThat(ask("select exp(1000.0) < exp(1001.0)")).containsExactly("t");
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            '{"a": 1.50}'::json ->> 'a' @ 0A000 @ json_extract_string()
+            regexp_replace('abc', 'a|ab+', 'x') @ 0A000 @ regexp_extract()
+            v from (select 'a'::char(2) as v) a, (select 1) b where v like 'a_' @ 0A000 @ rpad(
+            name::char(8) from loads group by name::char(8) having name::char(8) = 'it''s 1' @ 0A000 @ rpad(
+            concat_ws(',', cast(name as character(8)), 1) from loads @ 0A000 @ rpad(
+            char(2) 'a' @ 0A000 @ rpad(
+            round(share::real) from loads @ 0A000 @ float8
+            9 union select '10' @ 0A000 @ cast one
+            exp(1000.0) < exp(1001.0) @ 22000 @ least()
+            time '12:30:00 AM' @ 22000 @ 16:30:00
+            ('04:00:0' || home || ' PM')::time from loads @ 22000 @ 16:30:00
+            """)
+    void namesASubstitute(String terms, String state, String substitute) {
+        refused("select " + terms, state);
+        assertThatThrownBy(() -> ask("select " + terms)).hasMessageContaining(substitute);
     }
 }

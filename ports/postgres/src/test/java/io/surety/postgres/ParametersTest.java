@@ -1,11 +1,15 @@
 package io.surety.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.postgres.wire.Literals;
 import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.HexFormat;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +25,20 @@ class ParametersTest extends Fixture {
             statement.setBigDecimal(2, new BigDecimal("1E+2"));
             assertThat(lines(statement.executeQuery())).containsExactly("1.25|500");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            1184, 7fffffffffffffff, infinity
+            1114, 8000000000000000, -infinity
+            1082, 7fffffff, infinity
+            1082, 80000000, -infinity
+            1700, 00000000d0000000, Infinity
+            1700, 00000000f0000000, -Infinity
+            """)
+    void aBinaryInfinityIsReadAsItsText(int type, String bytes, String text) {
+        assertThat(Literals.of(type, true, Optional.of(HexFormat.of().parseHex(bytes))))
+                .isEqualTo(Literals.of(type, false, Optional.of(text.getBytes(UTF_8))));
     }
 
     @ParameterizedTest

@@ -141,6 +141,7 @@ class QueriesTest extends Fixture {
             date_bin('15 min', timestamptz '2027-01-15 08:20:00Z', '2000-01-01') @ 2027-01-15 08:15:00+00
             'a_b' like 'a\\_b', 'axb' like 'a\\_b', 3 = any('{1,3}'), '{1,2}'::int[] @ t|f|t|{1,2}
             sum(i) from generate_series(1, 3) i @ 6
+            count(*) from loads where load > '2.0505' @ 679
             """)
     void meansWhatPostgreSqlMeans(String terms, String row) throws SQLException {
         assertThat(ask("select " + terms)).containsExactly(row);
@@ -151,7 +152,6 @@ class QueriesTest extends Fixture {
             min(load / home) from loads @ 22000
             sum(mod(1, home)) from loads @ 22000
             sum(home) / count(*) from loads @ 0A000
-            count(*) from loads where load > '2.0505' @ 22000
             count(*) from loads where home in ('1', '2.6') @ 22000
             max(window_end) at time zone 'BST' from loads @ 22023
             """)

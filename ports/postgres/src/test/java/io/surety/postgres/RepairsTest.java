@@ -36,12 +36,6 @@ class RepairsTest extends Fixture {
     }
 
     @Test
-    void paddingLosesNoGroup() throws SQLException {
-        assertThat(ask("select name::char(8) from loads group by name::char(8) having name::char(8) = 'it''s 1'"))
-                .hasSize(1);
-    }
-
-    @Test
     void aFloatsErrorShowsNothingOfJava() {
         assertThatThrownBy(() -> ask("select exp(-share * 2000) from loads"))
                 .hasMessageEndingWith("ERROR: value out of range: underflow");

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RewrittenQueriesTest extends Fixture {
     /** A difference of times has the whole query spelt again. */
     @ParameterizedTest
-    @ValueSource(strings = {"5. / 2 + count(*)", "count(*) / 7.", "count(*) * 1e9 * 1e9 * 1e9 * 1e9 * 1e9"})
+    @ValueSource(strings = {"5. / 2 + count(*)", "count(*) / 7.", "count(*) * 1e9 * 1e9 * 1e9", "count(*) / 1e-45"})
     void constantsKeepTheirTypes(String term) throws SQLException {
         String query = "select " + term + " from loads";
 

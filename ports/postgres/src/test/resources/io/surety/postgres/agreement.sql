@@ -118,7 +118,7 @@ select to_timestamp(1800000000000)
 select * from generate_series(date '2023-01-01', date '2023-01-01', interval '1 day')
 select generate_series(date '2023-01-01', date '2023-01-02', interval '1 day')
 select count(*) from generate_series(date '2023-10-29', date '2023-10-30', interval '1 hour')
-select 'abc'::char
+select 'abc'::char -- or an error
 select 'abc'::bytea
 select timetz '10:00:00+02'
 select pg_typeof(1), pg_typeof(1.5), pg_typeof('a'::text), pg_typeof(1::float8)
@@ -203,17 +203,17 @@ select array_to_json(array_agg(t order by home)), to_json(array_agg(row_to_json(
 select to_json('NaN'::float8), to_json(array[]::int[]), array[]::int[]::text, null::int[]::text, to_json('a'::text), to_json(array['a',null])
 select to_json(home), count(*) from loads group by home order by home limit 1
 select to_json(home)::text, count(*) from loads group by to_json(home)::text order by 1 limit 1
-select (row_to_json(t))->>'home' from (select home from loads where load=1.01) t
+select (row_to_json(t))->>'home' from (select home from loads where load=1.01) t -- or an error
 select array_to_string(array_agg(share * 2 order by load), ',') from loads where load in (0.01,1.01,2.01)
 select array_to_string(array(select odd from loads where load in (0.01,1.01) order by load), ',')
 select regexp_replace(name, '\d', ''), regexp_replace(name, '(\w+)''', '\1\\x', 'gi'), regexp_replace(name, 's', name), regexp_replace(name, 's', null) from loads where load=1.01
 select regexp_replace(max(name), 's', (select 'x')) from loads
 select count(*) from loads where (home, name) in ((1, 'it''s 1'), (2, 'x'))
-select name::char(4), window_end::char(10), cast(name as character(2)), name::character varying, name::character varying(20), 'r'::"char" from loads where load=1.01
-select name, count(*) from (select name::char(4) from loads) t group by 1
-select name::char(4), count(*) from loads group by name::char(4) order by name::char(4)
+select name::char(4), window_end::char(10), cast(name as character(2)), name::character varying, name::character varying(20), 'r'::"char" from loads where load=1.01 -- or an error
+select name, count(*) from (select name::char(4) from loads) t group by 1 -- or an error
+select name::char(4), count(*) from loads group by name::char(4) order by name::char(4) -- or an error
 select seen::timestamp(1), seen::timestamp(2) without time zone from loads where load=1.01
-select count(a) from loads a
+select count(a) from loads a -- or an error
 select load::real * 1000, load::real * load::real, (load::real / 3 / 4) from loads where load=1.011
 select array_agg(home) filter (where false) || array[1::bigint], array[1] || array[2] from loads
 select array_agg(timestamp '2023-03-26 02:30:00'), array[date '2020-01-01'], ''::bytea
@@ -280,7 +280,7 @@ select to_json((select array_agg(home order by home) from loads where load%1=0.0
 select string_agg(distinct name, ',' order by name) filter (where odd) from loads
 select make_date(2024, 2, 29), make_timestamp(2024, 2, 29, 1, 2, 3.5), make_date('2024', 1, 1)
 select home as x, 'a' as b from loads where load=3.01 and name like'it%'
-select cast(home as char) from loads where load=3.01
+select cast(home as char) from loads where load=3.01 -- or an error
 select 1 as "0x1", '0x1', 10 as a0b1, 0 x
 -- Series from columns and aggregates.
 select count(*), min(g) from (select min(window_end) a, max(window_end) b from loads) r, generate_series(a, b, interval '1 minute') s(g)
@@ -300,7 +300,7 @@ select sum(g) from loads a, generate_series((select min(home) from loads b where
 select sum(exp(-load * 100)) < 99, sum(power(0.5, load * 400)) < 99, sum(power(0.001, home * 20)) from loads
 select sum(load * exp(-extract(epoch from (to_timestamp(1800000099) - window_end)) * 10)) from loads
 select sum(w * w), sum(w / 1e300) < 1 from (select exp(-load * 70) as w from loads) t
-select sum(1 / (1 + exp(load * 100))) from loads
+select sum(1 / (1 + exp(load * 100))) from loads -- or an error
 select sum(exp(-m * 100)) from (select avg(load) as m from loads group by home) t
 select length(v || ' W') from (select round(avg(home) * 2, 1)::float8 v from loads) a
 select length(round(avg(home) * 2, 1)::float8 || ' W'), length(cast(round(avg(home) * 2, 1) as double precision)::text) from loads
@@ -318,7 +318,7 @@ select sum(home::float8) over (order by load::float8 range 0.5::float8 preceding
 select null::float8, null::float8 + 1, 'nan'::float8::text, array[1::float8]::text, coalesce(null::float8, 1)
 -- Reals, constants, intervals and sums.
 select sum(0.1::real)
-select concat('a'::char(3), 'b'), 'a'::char(3) || 'b', concat_ws('|', name::char(8), 1) from loads where load = 1.01
+select concat('a'::char(3), 'b'), 'a'::char(3) || 'b', concat_ws('|', name::char(8), 1) from loads where load = 1.01 -- or an error
 select substring('hello' from '2'), substring('h2o', '2'), substring('ab', 2), substr('ab', '2')
 select *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3
 select array_to_string(array[1e15::numeric(20) / 1.0], '') like '1000%', array[1e17::numeric(20) / 1.0]::text like '{1000%', array[1e17::float8]::text like '%e%', (1 / 100000.0)::text like '0.0000%'
@@ -356,12 +356,97 @@ select extract(epoch from window_end) / 86400, sum(load) from loads group by 1 o
 select window_end + home * interval '1 ms', sum(load) from loads group by 1 order by 1 desc limit 3
 select case when load::real > 5 then 'hi' end, load::real between 1 and 2, count(*) from loads group by case when load::real > 5 then 'hi' end, load::real between 1 and 2 order by 1, 2
 -- The padding of char(n), and a pattern's longest word.
-select 'a'::char(3), name::char(8) as padded, length(name::char(8)) from loads where load = 1.01
-select 'a'::char(2) like 'a_', 'a'::char(2) not like 'a', 'a'::char(2) ilike 'A ', 'a'::char(2) ~ 'a$', 'a'::char(2) !~* 'A$', 'a' like 'a'::char(2)
-select v from (select 'a'::char(2) as v) a where v like 'a_'
-select b.v, v || '|', concat(v, '|') from (select v from (select 'a'::char(2) as v) a) b where v = 'a' order by v
-select name::char(8), count(*) from loads where name like '%1' group by name::char(8) order by name
-select name, count(*) from (select name::char(8) from loads) a where name = 'it''s 1' group by name order by name
-select distinct name::char(8) as n from loads order by n desc limit 2
-select regexp_replace('abc', 'a|ab', 'x'), regexp_replace('5 kWh 2 kW', 'kw|KWH', '', 'gi'), regexp_replace('homes', '^(home|homes)', '[\1]')
-select regexp_split_to_array('a--b-c', '-|--')::text, regexp_replace('abcd', '(a|ab)(c|bcd)', 'x'), regexp_replace('cab', '^a|ab', 'x')
+select 'a'::char(3), name::char(8) as padded, length(name::char(8)) from loads where load = 1.01 -- or an error
+select 'a'::char(2) like 'a_', 'a'::char(2) not like 'a', 'a'::char(2) ilike 'A ', 'a'::char(2) ~ 'a$', 'a'::char(2) !~* 'A$', 'a' like 'a'::char(2) -- or an error
+select v from (select 'a'::char(2) as v) a where v like 'a_' -- or an error
+select b.v, v || '|', concat(v, '|') from (select v from (select 'a'::char(2) as v) a) b where v = 'a' order by v -- or an error
+select name::char(8), count(*) from loads where name like '%1' group by name::char(8) order by name -- or an error
+select name, count(*) from (select name::char(8) from loads) a where name = 'it''s 1' group by name order by name -- or an error
+select distinct name::char(8) as n from loads order by n desc limit 2 -- or an error
+select regexp_replace('abc', 'a|ab', 'x'), regexp_replace('5 kWh 2 kW', 'kw|KWH', '', 'gi'), regexp_replace('homes', '^(home|homes)', '[\1]') -- or an error
+select regexp_split_to_array('a--b-c', '-|--')::text, regexp_replace('abcd', '(a|ab)(c|bcd)', 'x'), regexp_replace('cab', '^a|ab', 'x') -- or an error
+-- Names.
+with heavy as (select home::int from loads where load > 9) select distinct home from loads where home in (select home from heavy) order by 1
+select distinct on (window_end) window_end::date, load from loads where home = 2 order by window_end, load desc
+select home::text from loads where home > 7 group by home having home > 8 or max(home) = 8 order by home + 1 desc
+select (home * -1)::int, (-home)::text, case when odd then 1 else home end, case when odd then 1 end, coalesce(share, 0), nullif(home, 1), 1, null, true, 1e3, 'a' from loads where load = 1.01
+select distinct case when odd then -home else home end from loads order by home
+select coalesce(share, 0), count(*) from loads group by 1 order by coalesce
+select count, max, "case" from (select count(*), max(load)::int, case when true then 1 end from loads) t
+select extract(hour from seen), extract(epoch from seen), date_part('hour', seen), date_part('epoch', seen), trim(name), seen at time zone 'UTC', (array[home])[1], array[1], interval '1' day, date '2020-01-01', name ~ 'a', name like 'a', position('a' in name), current_date, to_timestamp(1::int), to_timestamp(home::float8), to_hex(home::int) from loads where load = 1.01
+select (select max(home) from loads), (select 1 as one), exists(select 1), array(select 1), 1 in (select 1), (select home::int from loads order by home limit 1), (select 1 as a union select 1)
+select (select name::text from (values (1)) v), (select k as home from (values (1), (2)) v(k) where k = home) from loads where load = 2.01
+select count(*) from loads where exists (select k as home from (values (1), (2)) v(k) where k = home)
+select * from (select max(load), max(home), 1, 2 from loads) t
+select * from (values (1, 2)) v
+select percentile_cont(0.5) within group (order by load), row_number() over (), sum(sum(home)) over (), grouping(odd) from loads group by odd order by 1
+select "MWh" < 1 from (select max(load) * 1000000 as "mWh", max(load) / 1000 as "MWh" from loads) x
+select home from (select home, sum(load) as "kWh", max(load) as kwh from loads group by home) x where kwh < 2 order by 1
+select home as "Home", -load as "Load", load from loads where load < 2.011 order by load desc, "Load" limit 2
+select -home as "Home" from loads group by home order by home
+select * from (select *, -home as "Home" from (select home from loads) l) t where "Home" = -1 limit 1
+select sum(load) as "Sum", sum(home), count(*) as "Count", count(share) from loads group by odd order by sum, "Count"
+with "Loads" as (select 1 as home) select count(*) from loads, "Loads"
+with t("A", a) as (select 1, 2), u as (select 3 as "A") select t."A", a, "T"."A", row_to_json(t) from t, u "T"
+select count(*) from (select 1 as "Home") a natural join loads -- or an error
+select count(*) from (select 1 as "Home") a where exists (select 1 from loads where "Home" = 77 or home = 77)
+select date(window_end), home from loads where load < 1.011 order by window_end desc, home limit 3
+select date(window_end), count(*) from loads group by date(window_end) order by date
+select home from loads order by home::text collate "C" limit 1
+select pg_size_pretty(null::bigint)
+-- Text that is read as a time.
+select * from (values (9), ('10')) v order by 1 -- or an error
+select time '12:30:00 AM' -- or an error
+select count(*) from loads where window_end::time between '09:00:00 AM' and '09:01:00 PM' -- or an error
+select count(*) from loads where window_end::time <> all('{"09:01:00 PM"}') -- or an error
+select (t || ' PM')::time, count(*) from (values ('04:00:00')) v(t) group by 1 -- or an error
+select '2020-01-01 BC'::date -- or an error
+select '2020-01-01 04:00:00 PM'::timestamp -- or an error
+select '2020-01-01 04:00:00 PM'::timestamp::time, '2020-01-01 04:00:00 PM'::time -- or an error
+select (d || '-01')::date, (d || '-01 10:00')::timestamptz, ('1' || ' day')::interval, left(d, 4)::int from (values ('2020-01')) v(d)
+select '2020-01-01 +01'::date, '10:00:00+02'::time, '2020-01-01 10:00:00+02'::timestamp, '2020-01-01T10:00:00.123456789Z'::timestamptz, '2020/01/02'::date
+select * from generate_series('2020-01-01 04:00:00 PM'::time + date '2020-01-01', '2020-01-01 17:00', '1 hour') -- or an error
+select max(window_end) at time zone z from loads, (values ('CET')) v(z) group by z -- or an error
+select max(window_end) at time zone z from loads, (values ('Asia/Tokyo')) v(z) group by z
+select 9 union select '10' order by 1 -- or an error
+-- Days that are added into a change of the clocks.
+select timestamptz '2026-10-24 02:30:00' + interval '1 day', timestamptz '2026-10-26 02:30:00' - interval '1 day', timestamptz '2026-10-18 02:30:00' + '1 week', timestamptz '2026-09-25 02:30:00' + interval '1' month
+select t + n * interval '1 day', t + interval '0 days', t + interval '24 hours', date_add(t, interval '1 day') from (values (timestamptz '2026-10-24 02:30:00', 1), ('2026-10-25 02:30:00+02', 0)) v(t, n)
+select * from generate_series(timestamptz '2026-10-24 02:30:00', '2026-10-26 02:30:00', '1 day') -- or an error
+select * from generate_series(timestamptz '2026-10-24 02:30:00' + interval '1 day', timestamptz '2026-10-25 04:00:00', interval '1 hour')
+select * from generate_series(date_trunc('day', timestamptz '2026-10-24 12:00:00'), timestamptz '2026-10-26 02:30:00', '1 day') as d
+select count(*) over (order by t range '1 day' preceding) from (values (timestamptz '2026-10-25 02:30:00+02'), ('2026-10-26 02:30:00')) v(t) -- or an error
+select count(*) over (order by t range between current row and '1 day' following) from (values (timestamptz '2026-10-24 02:30:00'), ('2026-10-25 02:30:00')) v(t) -- or an error
+select count(*) over (order by t range interval '1 day' preceding) from generate_series(timestamptz '2026-03-28', '2026-03-31', '30 minutes') t order by t -- or an error
+select count(*) over (order by window_end range interval '1 day' preceding), avg(load) over (order by window_end::date desc range '7 days' preceding) from loads where home = 1 order by load limit 2
+select lag(home, 1, 0.5) over (order by load) from loads order by load limit 1 -- or an error
+select sum(1 / (1 + exp(least(load * 100, 700)))) from loads
+select load - '0.01' = 1, home + '1', '3' / home, greatest(seen - window_end, interval '0'), least(interval '25 hours', '1 day') from loads where load = 1.01
+-- Exponents, and the ends of a float's range.
+select 1e-1 + 2e-1 = 3e-1, 1.5e3 / 7, round(2.5e0), 1E+2::text, -1e2, max(load) * 1e15, .5e1, max(share) * 1e-1 from loads
+select 1e-50 + 2e-50 = 3e-50 -- or an error
+select 1e400 < 1e401 -- or an error
+select exp(1000.0) < exp(1001.0) -- or an error
+select power(10.0, 400) < power(10.0, 401) -- or an error
+select exp(700.0) * exp(700.0) < exp(700.0) * exp(701.0) -- or an error
+select sum(exp(709.0 + home * 0)) < sum(exp(709.5 + home * 0)) from loads -- or an error
+select ceil(-0.5::float8), round(-0.4::float8), -0.0::float8, round(-1 / 4.0), round(-1 / 40.0, 1)::float8, 0 / -2.0, ceil(-1 / 2.0)::text, -(0 / 1.0), (0 / 1.0) * -1
+select '{"a": 1.50}'::json ->> 'a' -- or an error
+select '{"a": 1.50}'::json -> 'a' -- or an error
+select regexp_replace('ab', 'a?(ab)?', 'x') -- or an error
+select regexp_replace('abc', p, 'x') from (values ('a|ab')) v(p) -- or an error
+select substring('abc' from 'a|ab') -- or an error
+-- What analysts write.
+select date_trunc('day', window_end)::date as day, count(distinct home), count(distinct (home, odd)), round(avg(load), 2), round(stddev(load)::numeric, 3), ceil(max(share)), min(name) from loads where window_end > now() - interval '100 years' or true group by 1
+select home, load - lag(load) over w, round(100.0 * load / sum(load) over (), 2), rank() over (order by load desc), first_value(name) over w, lead(window_end, 2, seen) over w from loads where load % 1 < 0.012 window w as (partition by home order by window_end) order by load
+select case when load < 2 then 'low' when load < 5 then 'mid' else 'high' end as band, count(*) filter (where odd), bool_or(odd), string_agg(distinct home::text, ', ' order by home::text), sum(odd::int) from loads group by 1 order by 1
+select extract(dow from window_end) in (0, 6) as weekend, extract(hour from window_end at time zone 'Asia/Tokyo')::int / 6, avg(load)::numeric(10, 2), 'home ' || min(home), lpad(max(home)::text, 4, '0') from loads group by 1, 2
+select t, coalesce(sum(load), 0) from generate_series(timestamptz '2027-01-15 08:00:00Z', '2027-01-15 08:02:00Z', '1 minute') t left join loads on date_trunc('minute', window_end) = t group by t order by t
+select d::date, count(home) from generate_series(date '2027-01-14', date '2027-01-15' + 1, interval '1 day') d left join loads on window_end::date = d::date group by 1 order by 1
+select home, (load - avg(load) over ()) / nullif(stddev_pop(load) over (), 0), abs(load - 5) < 1, ln(1 + load), sqrt(load), floor(load / 0.5) * 0.5, mod(home, 3), greatest(load - 5, 0) from loads where load % 1 = 0.01 order by 1
+select regr_slope(load, extract(epoch from window_end) - 1800000000), corr(load, home), percentile_disc(array[0.25, 0.75]) within group (order by load), (array_agg(load order by window_end desc, home))[1], max(window_end)::date - min(window_end)::date from loads
+select upper(name), split_part(name, ' ', 2)::int, replace(name, ' ', '_'), substring(name, 1, 2), name ilike '%IT%', concat_ws('-', home, load), regexp_replace(name, '\D+', '', 'g'), name ~ '(1|2)$' from loads where load = 1.01
+select home from loads where load > (select avg(load) from loads) and home not in (select home from loads where odd) except select 8 intersect select 8 order by 1
+select a.home, b.load - a.load from loads a join loads b on a.home = b.home and b.window_end = a.window_end + interval '1 minute' where a.load % 1 = 0.01 order by 1
+select home, l.load from (select distinct home from loads) h, lateral (select load from loads where home = h.home order by window_end desc limit 1) l order by 1
+select age(date '2027-01-15', date '2020-03-01'), date_trunc('month', date '2027-01-15') + interval '1 month' - interval '1 day', (3 || ' days')::interval, localtimestamp > '2020-01-01', current_date - 7 < now()

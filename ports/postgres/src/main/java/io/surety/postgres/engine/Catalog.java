@@ -75,12 +75,6 @@ final class Catalog {
         return tables.stream().filter(table -> table.name().equals(name)).findFirst();
     }
 
-    boolean hasColumn(String name) {
-        return tables.stream()
-                .flatMap(table -> table.columns().stream())
-                .anyMatch(column -> column.name().equals(name));
-    }
-
     void update(List<TaskTable> current) throws SQLException {
         if (current.equals(tables)) {
             return;
@@ -103,6 +97,12 @@ final class Catalog {
                             Literals.quote(table.name())));
         }
         sandbox.rename(renamed);
+        sandbox.knowColumns(current.stream()
+                .collect(Collectors.toMap(
+                        TaskTable::name,
+                        table -> TableColumn.of(table).stream()
+                                .map(TableColumn::name)
+                                .toList())));
         defineColumns(current);
     }
 

@@ -78,7 +78,7 @@ final class CommonTypes {
                         .anyMatch(column -> is(column, "class", "STAR")
                                 || is(column, "alias", name)
                                 || (column.path("column_names").size() > 1
-                                        && Lengths.nameOf(column).equals(name)))) {
+                                        && Names.ofColumn(column).equals(name)))) {
             return;
         }
         String merged = tables.stream()
@@ -86,7 +86,7 @@ final class CommonTypes {
                 .collect(Collectors.joining(", ", "coalesce(", ")"));
         for (JsonNode column : Syntax.ownParts(query).toList()) {
             if (column.path("column_names").size() == 1
-                    && Lengths.nameOf(column).equals(name)) {
+                    && Names.ofColumn(column).equals(name)) {
                 syntax.name(column, name);
                 syntax.replace(column, "a", List.of(syntax.parse(merged)));
             }

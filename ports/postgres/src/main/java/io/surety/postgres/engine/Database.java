@@ -14,13 +14,12 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Struct;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,7 @@ public final class Database implements AutoCloseable {
     /** DuckDB holds an answer outside its limit on memory. */
     static final int MAX_ROWS = 1_000_000;
 
-    private static final Pattern NAMED_AFTER =
-            Pattern.compile("(?s)(?:CAST\\()*+(?:\\w+\\.)?\"?([a-z_]\\w*?)(?:_star)?\"?(?:(?:\\(| AS ).*\\))?");
+    private static final Instant FIRST_DAYS = Instant.parse("0001-01-01T00:00:00Z");
 
     private final Sandbox sandbox = new Sandbox();
     private final Catalog catalog = new Catalog(sandbox);
@@ -96,7 +94,10 @@ public final class Database implements AutoCloseable {
             List<Field> fields = new ArrayList<>();
             for (int column = 1; column <= columns.getColumnCount(); column++) {
                 fields.add(new Field(
-                        nameOf(columns.getColumnLabel(column), query),
+                        Names.shown(
+                                columns.getColumnLabel(column),
+                                fields.stream().map(Field::name).toList(),
+                                query),
                         Plans.pgType(columns.getColumnTypeName(column))));
             }
             return fields;
@@ -109,11 +110,10 @@ public final class Database implements AutoCloseable {
         Reading reads = Objects.requireNonNull(reading);
         String code = "from (" + Newest.spelledOutIn(query, catalog, reads) + ") limit " + (MAX_ROWS + 1);
         String written = sandbox.checked(new SqlText(code, query.quoted()));
-        String sql = Repairs.of(written, sandbox);
+        String sql = Repairs.ofAgreed(written, sandbox);
         // In one transaction, now() is the same in the plan and in the run.
         sandbox.execute("BEGIN TRANSACTION READ ONLY");
         try {
-            Mismatches.refuseIn(sandbox.plans(written, false));
             if (expiry.answer(sql, reads, settings, statement -> copy(statement, fields, answer)) > MAX_ROWS) {
                 throw SqlState.TOO_LARGE.because(
                         "an answer may have " + MAX_ROWS + " rows: ask for fewer slides or keys");
@@ -150,6 +150,11 @@ public final class Database implements AutoCloseable {
             }
             return items;
         } else if (value instanceof Timestamp time) {
+            // Its calendar would drop the era.
+            if (time.getTime() < FIRST_DAYS.toEpochMilli()) {
+                throw SqlState.NOT_SUPPORTED.because(
+                        "an array can be sent only with times of our era: cast it to text");
+            }
             return time.toLocalDateTime();
         } else if (value instanceof Blob bytes) {
             return bytes.length() == 0 ? new byte[0] : bytes.getBytes(1, (int) bytes.length());
@@ -157,15 +162,6 @@ public final class Database implements AutoCloseable {
             throw SqlState.NOT_SUPPORTED.because("a row cannot be sent as one value: select its fields");
         }
         return value;
-    }
-
-    /** DuckDB names a column by its whole expression, and PostgreSQL by its function or by what is cast. */
-    private String nameOf(String label, SqlText query) {
-        if (label.matches("[\\p{L}_][\\p{L}\\w$]*") || query.quoted().contains(label) || catalog.hasColumn(label)) {
-            return label;
-        }
-        Matcher named = NAMED_AFTER.matcher(label);
-        return named.matches() ? named.group(1) : "?column?";
     }
 
     /** Any thread may call it, and should until the query has ended. */

@@ -2,6 +2,7 @@ package io.surety.postgres.engine;
 
 import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlState;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -38,9 +39,7 @@ final class Dialect {
             // DuckDB's would have three decimal places, and single precision.
             Rule.ofType("numeric|decimal|dec", "decimal(38,12)"),
             Rule.ofType("float", "double"),
-            // For Lengths.
-            new Rule("(:: ?)char(?:acter)?\\b(?! varying| ?[(\\[])", "$1char(1)"),
-            new Rule("(:: ?| as )(?:char|character|bpchar)(?= ?\\( ?\\d++ ?\\)(?! ?\\[))", "$1pg_char"),
+            // For Constants, since the parser would drop the precision.
             new Rule(
                     "(:: ?| as )timestamp ?(\\( ?[1245] ?\\))(?: without time zone)?+(?! with | ?\\[)",
                     "$1pg_timestamp$2"),
@@ -51,6 +50,7 @@ final class Dialect {
                     "$1($2)::double"),
             // As a list of constants, it picks the keys to read.
             new Rule("(?<![<>!])= ?any ?\\( ?array ?\\[([^\\[\\]]++)\\] ?\\)", " in ($1)"),
+            new Rule("(?:<>|!=) ?all ?\\( ?array ?\\[([^\\[\\]]++)\\] ?\\)", " not in ($1)"),
             new Rule("\\bfrom (current_schema|current_database|version) ?\\( ?\\)", "from (select $1() as $1)"),
             // Grafana reads the search path from a function that stands for a table.
             new Rule("(\\) as i), ?(string_to_array\\(" + ARGUMENTS + "\\)) s\\b", "$1(i), (select $2 as s)"),
@@ -70,14 +70,28 @@ final class Dialect {
     private static final Pattern MISREAD = Pattern.compile(
             "\\b0(?:x[\\da-f_]++|[ob][\\d_]++)|\\b[bx]'\\d+'|(?:::| as) ?(?:bit ?\\( ?\\d++ ?\\)|interval (?:year|month|day|hour|minute)\\b(?! to second))");
 
+    /** DuckDB has no type of text that is padded. */
+    private static final Pattern PADDED = Pattern.compile(
+            "(?:::|\\bas) ?(?:national )?(?:n?char|character|bpchar)\\b(?! varying)(?:(?<!as [a-z]{4,9})|(?= ?[()\\[]))"
+                    + "|\\b(?:n?char|character|bpchar) ?(?:\\( ?\\d++ ?\\) ?)?'");
+
+    private static final Pattern EXPONENT =
+            Pattern.compile("(?<![\\w$.])(?:\\d++\\.?+\\d*+|\\.\\d++)e[-+]?\\d{1,9}+(?!\\w)");
+
     private Dialect() {}
 
     static String translate(SqlText given) {
         SqlText withArrays = given.replace(ARRAY_AS_TEXT, text -> Literals.array(given.plain(text)));
-        SqlText statement = withArrays.replace(PART_OF_TIME, opening -> partOfTime(opening, withArrays));
+        SqlText statement = withArrays
+                .replace(PART_OF_TIME, opening -> partOfTime(opening, withArrays))
+                .replace(EXPONENT, Dialect::asDecimal);
         String code = statement.code();
         if (code.contains("similar to")) {
             throw SqlState.NOT_SUPPORTED.because("SIMILAR TO is not supported: use LIKE or ~");
+        }
+        if (PADDED.matcher(code).find()) {
+            throw SqlState.NOT_SUPPORTED.because(
+                    "char(n) is not supported: use text, and rpad(..., n, ' ') to pad or cut it");
         }
         MISREAD.matcher(code).results().findFirst().ifPresent(found -> {
             throw SqlState.NOT_SUPPORTED.because(statement.spell(found.group()).strip() + " is not supported");
@@ -88,13 +102,28 @@ final class Dialect {
         return statement.spell(code);
     }
 
+    /** DuckDB's would be a float. Past 18 digits, its products have room to grow. */
+    private static String asDecimal(String written) {
+        BigDecimal number = new BigDecimal(written);
+        int places = Math.max(0, number.scale());
+        int digits = Math.max(1, number.precision() - number.scale()) + places;
+        if (Double.isInfinite(number.doubleValue()) || (number.doubleValue() == 0 && number.signum() != 0)) {
+            throw SqlState.BAD_DATA.because(written + " is out of range");
+        }
+        return digits > Literals.MAX_DIGITS
+                ? written
+                : "try_cast('%s' as decimal(%s, %s))".formatted(number.toPlainString(), Math.max(19, digits), places);
+    }
+
     /** Respells a call as far as the time that it takes. */
     private static String partOfTime(String opening, SqlText statement) {
         String part = statement.plain(opening.replaceFirst(".*\\( ?([\\w']+).*", "$1"));
+        // By the schema, Names tells the two apart.
+        String call = opening.startsWith("extract") ? "\"extract\"(" : "main.\"extract\"(";
         return switch (part.toLowerCase(Locale.ROOT)) {
             case "epoch", "julian" -> statement.spell(opening);
-            case "second", "seconds", "sec", "s" -> "\"extract\"(";
-            default -> "\"extract\"(" + Literals.quote(part) + ",";
+            case "second", "seconds", "sec", "s" -> call;
+            default -> call + Literals.quote(part) + ",";
         };
     }
 }

@@ -18,7 +18,14 @@ final class Doubles {
         FLOAT
     }
 
-    private static final String KEEP_NUMERICS = "|[-+*/%]+|abs|avg|sum|min|max|first|greatest|least|error";
+    private static final String KEEP_NUMERICS =
+            "|[-+*/%@]+|abs|avg|sum|min|max|first|greatest|least|error|(stddev|var)\\w*|mode|quantile_disc|any_value|array_extract|list_value|array_agg";
+
+    /** These give a numeric only of a numeric. */
+    private static final String WIDEN = "ceil(ing)?|floor|round|trunc|sqrt|exp|ln|log(10)?|pow(er)?|\\^";
+
+    private static final String GIVE_FLOATS =
+            "a?(sin|cos|tan)h?|atan2|cot|cbrt|degrees|radians|l?gamma|pi|random|corr|(covar|regr)_\\w+";
 
     private final Syntax syntax;
     private final IdentityHashMap<JsonNode, Kind> known = new IdentityHashMap<>();
@@ -54,10 +61,23 @@ final class Doubles {
             // The second is how DuckDB spells the first.
             return syntax.hasAt(term, "extract") || syntax.hasAt(term, "main.date_part") ? Kind.NUMERIC : Kind.UNKNOWN;
         }
+        String name = text(term, "name");
+        // Of two numbers, there is only a numeric's logarithm.
+        boolean ofWholes = !(name.equals("log") && term.path("children").size() == 2)
+                && term.path("children")
+                        .valueStream()
+                        .map(part -> Plans.pgType(Plans.typeOf(syntax.asWritten(part)))
+                                .name())
+                        .allMatch(type -> type.matches("INT.|TEXT"));
+        if (name.matches(GIVE_FLOATS)
+                || text(term, "type").matches("WINDOW_(PERCENT_RANK|CUME_DIST)")
+                || (name.matches(WIDEN) && ofWholes)) {
+            return Kind.FLOAT;
+        }
         Stream<Kind> parts = Stream.concat(term.path("children").valueStream(), Plans.outcomesOf(term))
                 .map(part -> of(part, input));
         return met(Stream.concat(
-                parts, Stream.of(text(term, "name").matches(KEEP_NUMERICS) ? Kind.NUMERIC : Kind.UNKNOWN)));
+                parts, Stream.of(name.matches(KEEP_NUMERICS + "|" + WIDEN) ? Kind.NUMERIC : Kind.UNKNOWN)));
     }
 
     private Kind ofColumn(Operator step, int index) {

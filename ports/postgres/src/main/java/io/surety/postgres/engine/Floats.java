@@ -4,7 +4,6 @@ import io.surety.postgres.wire.Cells;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
@@ -18,9 +17,7 @@ enum Floats {
     TIMES("\\*"),
     OVER("//"),
     POWER("\\^|pow|power"),
-    EXP("exp"),
-    /** Of numerics, which have a far wider range than the doubles that DuckDB makes of them. */
-    ROOT("\\^|pow|power");
+    EXP("exp");
 
     /** Gives its argument. Unlike a cast of a double to a double, it shows in a plan. */
     static final String MARK = "pg_float";
@@ -63,6 +60,14 @@ enum Floats {
                     .withDoubleFunction(number -> number)
                     .register(connection);
         }
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName("pg_finite")
+                    .withParameter(Double.class)
+                    .withReturnType(Double.class)
+                    .withDoubleFunction(Floats::finite)
+                    .register(connection);
+        }
+        Texts.register(connection);
         DuckDBDriver.clearFunctionsRegistry();
     }
 
@@ -79,16 +84,16 @@ enum Floats {
         return single ? Cells.floatText(number.floatValue()) : Cells.floatText(number);
     }
 
-    /**
-     * The template that replaces a call with this name and these types.
-     *
-     * @param written its operands' types, before DuckDB made doubles of them
-     */
-    static @Nullable String repairOf(String call, List<String> written, boolean ofFloat) {
-        // PostgreSQL makes floats of whole numbers here.
-        if (!ofFloat && !written.stream().allMatch(type -> type.matches("INT."))) {
-            return call.matches(ROOT.signature) && !written.getLast().matches("INT.") ? ROOT.template() : null;
+    /** A numeric has a far wider range than the double that DuckDB makes of it, and no -0. */
+    private static double finite(double numeric) {
+        if (!Double.isFinite(numeric)) {
+            throw new ArithmeticException("a numeric must stay real and below 1e308: bound an exponent with least()");
         }
+        return numeric + 0.0;
+    }
+
+    /** The template that replaces a call of floats with this name and these types. */
+    static @Nullable String repairOf(String call) {
         return Stream.of(values())
                 .filter(operation -> call.matches(operation.signature))
                 .map(Floats::template)
@@ -101,7 +106,7 @@ enum Floats {
         return function()
                 + switch (this) {
                     case OVER -> "(a::double, pg_divisor(b)::double)";
-                    case POWER, ROOT -> "([a::double][1], b::double)";
+                    case POWER -> "([a::double][1], b::double)";
                     case EXP -> "([a::double][1], 0)";
                     default -> "(a::double, b::double)";
                 };
@@ -118,14 +123,14 @@ enum Floats {
             case TIMES -> a * b;
             case OVER -> a / b;
             // Java alone makes NaN of these.
-            case POWER, ROOT -> a == 1 || (a == -1 && Double.isInfinite(b)) ? 1 : Math.pow(a, b);
+            case POWER -> a == 1 || (a == -1 && Double.isInfinite(b)) ? 1 : Math.pow(a, b);
             case EXP -> Math.exp(a);
         };
         if (!Double.isFinite(a) || !Double.isFinite(b)) {
             return result;
         } else if (Double.isNaN(result)) {
             throw new ArithmeticException("a negative number has only whole powers");
-        } else if (Double.isInfinite(result) && this != ROOT) {
+        } else if (Double.isInfinite(result)) {
             throw new ArithmeticException("value out of range: overflow");
         } else if (result == 0 && !isZero(a, b)) {
             throw new ArithmeticException("value out of range: underflow");
@@ -136,7 +141,7 @@ enum Floats {
     /** Whether a result of 0 stands. */
     private boolean isZero(double a, double b) {
         return switch (this) {
-            case PLUS, MINUS, ROOT -> true;
+            case PLUS, MINUS -> true;
             case TIMES -> a == 0 || b == 0;
             case OVER, POWER -> a == 0;
             case EXP -> false;

@@ -3,16 +3,11 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
-import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -26,21 +21,17 @@ final class Meanings {
     private static final String SERIES_START =
             "cast_to_type(it, struct_extract(row(it, null::timestamptz), if(typeof(it) = 'DATE' and typeof(a) = 'DATE', 2, 1)))";
 
-    /** Where more follows a choice, its longest word need not give the longest match. */
-    private static final Pattern CHOICE_OF_WORDS =
-            Pattern.compile("((?:\\^?\\((?:\\?:)?)?)([^\\\\^$.*+?(){}\\[\\]]*+)(\\)?)");
-
     private Meanings() {}
 
     static void keepIn(Syntax syntax) throws SQLException {
         List<JsonNode> tables = syntax.tableFunctions();
         for (JsonNode term : syntax.terms()) {
             respellArguments(term, syntax);
+            checkFrame(term, "start", syntax);
+            checkFrame(term, "end", syntax);
             String respelled = tables.contains(term) ? null : respell(term);
             if (respelled != null) {
                 syntax.replace(term, respelled);
-            } else if (is(term, "subquery_type", "ANY")) {
-                keepNullArray(term, syntax);
             } else {
                 RowComparisons.respell(term, syntax);
             }
@@ -54,41 +45,43 @@ final class Meanings {
                 // A bare constant is no date, and takes its type from the call.
                 if (!is(arguments.path(0), "class", "CONSTANT")) {
                     syntax.replace(arguments.path(0), SERIES_START, List.of(arguments.path(1)));
+                    if (!is(arguments.path(2), "class", "CONSTANT") && !Constants.isOfHours(arguments.path(2))) {
+                        syntax.replace(
+                                arguments.path(2), "pg_step(a, b, it)", List.of(arguments.path(0), arguments.path(1)));
+                    }
                 }
             }
             case "make_date/3", "make_timestamp/6" -> syntax.replace(arguments.path(0), "pg_year(it::bigint)");
             case "string_agg/2" -> syntax.replace(arguments.path(1), "coalesce(it, '')");
-            case "regexp_replace/3", "regexp_split_to_array/2", "regexp_split_to_table/2" ->
-                putLongestFirst(arguments.path(1), syntax);
-            case "regexp_replace/4" -> {
-                if (Plans.valueOf(arguments.path(3)).stringValue("?").matches("[cgimns]*")) {
-                    putLongestFirst(arguments.path(1), syntax);
-                }
-            }
             default -> {}
         }
     }
 
-    /** Of a pattern's alternatives PostgreSQL takes the longest, and DuckDB the first. */
-    private static void putLongestFirst(JsonNode pattern, Syntax syntax) throws SQLException {
-        Matcher choice =
-                CHOICE_OF_WORDS.matcher(Plans.valueOf(Plans.uncast(pattern)).stringValue(""));
-        if (choice.matches() && choice.group(2).contains("|")) {
-            String sorted = Stream.of(choice.group(2).split("\\|", -1))
-                    .sorted(Comparator.comparingInt(String::length).reversed())
-                    .collect(Collectors.joining("|", choice.group(1), choice.group(3)));
-            syntax.replace(Plans.uncast(pattern), Literals.quote(sorted));
+    /** The parser makes a subquery of ANY's array, which has no place in the text, and no rows if the array is null. */
+    static void keepNullArraysIn(Syntax syntax) throws SQLException {
+        for (JsonNode any : syntax.terms()) {
+            JsonNode items = any.at("/subquery/node/select_list/0");
+            JsonNode array = items.at("/children/0");
+            if (is(any, "subquery_type", "ANY")
+                    && is(items, "function_name", "unnest")
+                    && !items.path(Syntax.PLACE).canConvertToInt()
+                    && !is(Plans.uncast(array), "type", "ARRAY_CONSTRUCTOR")) {
+                syntax.replace(any, "case when a is not null then it end", List.of(array));
+            }
         }
     }
 
-    /** The parser makes a subquery of ANY's array, which has no place in the text, and no rows if the array is null. */
-    private static void keepNullArray(JsonNode any, Syntax syntax) throws SQLException {
-        JsonNode items = any.at("/subquery/node/select_list/0");
-        JsonNode array = items.at("/children/0");
-        if (is(items, "function_name", "unnest")
-                && !items.path(Syntax.PLACE).canConvertToInt()
-                && !is(Plans.uncast(array), "type", "ARRAY_CONSTRUCTOR")) {
-            syntax.replace(any, "case when a is not null then it end", List.of(array));
+    /** DuckDB adds a frame's days itself, where no repair reaches. */
+    private static void checkFrame(JsonNode window, String edge, Syntax syntax) throws SQLException {
+        JsonNode span = window.path(edge + "_expr");
+        if (text(window, edge).matches("EXPR_.*_RANGE")
+                && !Constants.isOfHours(span)
+                && !Plans.valueOf(Plans.uncast(span)).isNumber()) {
+            boolean back = is(window, edge, "EXPR_PRECEDING_RANGE") != is(window.at("/orders/0"), "type", "DESCENDING");
+            syntax.replace(
+                    window.at("/orders/0/expression"),
+                    "pg_frame_key(it, " + (back ? "-" : "") + "try_cast(a as interval))",
+                    List.of(span));
         }
     }
 
@@ -105,7 +98,8 @@ final class Meanings {
             case "corr", "regr_slope" -> "nullif(it, 'nan'::double)";
             case "to_hex" -> "lower(right(it, if(typeof(a) = 'INTEGER', 8, 16)))";
             case "array_length" -> term.path("children").size() == 2 ? "nullif(it, 0)" : null;
-            case "array_to_string", "regexp_split_to_array" -> "if(b is null, null, it)";
+            case "array_to_string" -> "if(a is null or b is null, null, coalesce(it, ''))";
+            case "regexp_split_to_array" -> "if(b is null, null, it)";
             case "string_to_array" ->
                 "case when a = '' then [] when b = '' and a is not null then [a] else string_split(a, coalesce(b, '')) end";
             case "split_part" -> "if(b = '', left(a, length(a) * (abs(c) = 1)::int), it)";
@@ -136,6 +130,14 @@ final class Meanings {
                 }
                 yield null;
             }
+            case "date_part" -> {
+                // Dialect has respelt the other constants, whose fractions DuckDB would drop.
+                if (!Plans.valueOf(Plans.uncast(first)).stringValue("").matches("(?i)epoch|julian")) {
+                    throw SqlState.NOT_SUPPORTED.because(
+                            "a part of a time must be a constant: use extract(hour from ...)");
+                }
+                yield null;
+            }
             case "format" -> {
                 if (!Plans.valueOf(first).stringValue("").matches("(?s)(?!.*%[-\\d$*]*[sIL%]).*\\{.*")) {
                     throw SqlState.NOT_SUPPORTED.because("format() is not supported: use concat() or printf()");
@@ -161,28 +163,6 @@ final class Meanings {
     private static boolean isNullArray(JsonNode term) {
         return is(term.path("cast_type"), "id", "LIST")
                 && term.at("/child/value/is_null").asBoolean(false);
-    }
-
-    /** A subquery's column that a call gives is named after its function, which shows in the JSON of its row. */
-    static void nameCalls(Syntax syntax) {
-        if (syntax.terms().stream()
-                .noneMatch(term -> text(term, "function_name").matches("(row_)?to_json"))) {
-            return;
-        }
-        Plans.within(syntax.root())
-                .map(query -> query.path("select_list"))
-                .forEach(columns -> columns.forEach(call -> {
-                    String name = text(call, "function_name");
-                    if (is(call, "alias", "")
-                            && name.matches("\\w+")
-                            && columns.valueStream()
-                                            .filter(other ->
-                                                    is(other, "function_name", name) || is(other, "alias", name))
-                                            .count()
-                                    == 1) {
-                        ((ObjectNode) call).put("alias", name.replace("_star", ""));
-                    }
-                }));
     }
 
     private static boolean isZero(JsonNode term) {

@@ -81,7 +81,8 @@ public final class ParameterTypes {
                         && term.path("children").size() == 2)
                 .forEach(term -> {
                     for (int side = 0; side < 2; side++) {
-                        String name = Plans.valueOf(bare(term.path("children").path(side)))
+                        String name = Plans.valueOf(
+                                        Plans.bare(term.path("children").path(side)))
                                 .stringValue("");
                         int index = name.matches("\\$\\d{1,5}") ? Integer.parseInt(name.substring(1)) : -1;
                         if (operands.contains(index)) {
@@ -89,7 +90,7 @@ public final class ParameterTypes {
                             PgType met = Plans.pgType(Plans.typeOf(other));
                             // Decimals are divided as doubles.
                             boolean decimal = met == PgType.FLOAT8
-                                    && Plans.typeOf(bare(other)).equals("DECIMAL");
+                                    && Plans.typeOf(Plans.bare(other)).equals("DECIMAL");
                             boolean scalesInterval = met == PgType.INTERVAL;
                             types.set(
                                     index,
@@ -101,13 +102,6 @@ public final class ParameterTypes {
                     }
                 });
         return true;
-    }
-
-    /** Without its casts, and the check of a divisor. */
-    private static JsonNode bare(JsonNode term) {
-        return term.has("child")
-                ? bare(term.path("child"))
-                : term.has("else_expr") ? bare(term.path("else_expr")) : term;
     }
 
     private void settleOthers() throws SQLException {

@@ -2,6 +2,8 @@ package io.surety.postgres.engine;
 
 import io.surety.postgres.wire.PgType;
 import io.surety.query.Json;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -81,6 +83,11 @@ final class Plans {
         return term.has("child") ? uncast(term.path("child")) : term;
     }
 
+    /** Without its casts, and the check of a divisor. */
+    static JsonNode bare(JsonNode term) {
+        return term.has("child") ? bare(term.path("child")) : onlyFails(term) ? bare(term.path("else_expr")) : term;
+    }
+
     static JsonNode valueOf(JsonNode constant) {
         return constant.at("/value/value");
     }
@@ -91,6 +98,20 @@ final class Plans {
 
     static String typeOf(JsonNode term) {
         return text(fullTypeOf(term), "id");
+    }
+
+    /** PostgreSQL's name for a type of DuckDB's, if it has one like it. */
+    static Optional<String> pgName(String name) {
+        return switch (name) {
+            case "VARCHAR" -> Optional.of("text");
+            case "BLOB" -> Optional.of("bytea");
+            case "TIME WITH TIME ZONE" -> Optional.of("timetz");
+            case "UUID", "BIT" -> Optional.of(name.toLowerCase(Locale.ROOT));
+            default ->
+                Optional.of(pgType(name))
+                        .filter(type -> type != PgType.TEXT)
+                        .map(type -> type.name().toLowerCase(Locale.ROOT));
+        };
     }
 
     /** What a type of DuckDB's travels as. */

@@ -17,32 +17,70 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Rewrites the terms that DuckDB would answer otherwise than PostgreSQL for some types only. The plan tells the types. */
 final class Repairs {
     /** A macro's terms keep the places that they have in its definition, so the query's must all be further on. */
-    private static final String MARGIN = " ".repeat(1 << 15);
+    static final String MARGIN = " ".repeat(1 << 15);
 
     private final JsonNode plan;
     private final Syntax syntax;
     private final IdentityHashMap<JsonNode, String> repairs = new IdentityHashMap<>();
+    private boolean checksTexts;
 
     private Repairs(String sql, Sandbox sandbox) throws SQLException {
         plan = sandbox.plans(MARGIN + sql, false);
         syntax = new Syntax(MARGIN + sql, sandbox);
     }
 
-    /** Types are put right first, since they decide the other repairs. */
+    /** For a query that is only described, and so may have samples for its parameters. */
     static String of(String sql, Sandbox sandbox) throws SQLException {
+        return typed(sql, sandbox).ofValues(sandbox);
+    }
+
+    /** For a query that is to run. Refuses what has not been compared with PostgreSQL. */
+    static String ofAgreed(String sql, Sandbox sandbox) throws SQLException {
+        Repairs typed = typed(sql, sandbox);
+        new Signatures(typed.syntax).requireIn(new Operator(typed.plan.path(0)));
+        for (JsonNode table : typed.syntax.tableFunctions()) {
+            typed.repairArgumentsOf(table, sandbox);
+        }
+        typed.checksTexts = true;
+        return typed.ofValues(sandbox);
+    }
+
+    /** Types are put right first, since they decide the other repairs. */
+    private static Repairs typed(String sql, Sandbox sandbox) throws SQLException {
         Repairs written = new Repairs(sql, sandbox);
         Doubles doubles = new Doubles(written.syntax);
-        Constants.addSeconds(written.plan, written.syntax);
+        Constants.respellIn(written.plan, written.syntax);
         written.apply((term, step) -> written.repairOfType(term, part -> doubles.of(part, step.inputOf(term))));
         CommonTypes.widenIn(written.plan, written.syntax);
         written.markFloats();
         String typed = written.syntax.spell().stripLeading();
-        return (typed.equals(sql) ? written : new Repairs(typed, sandbox)).ofValues(sandbox);
+        return typed.equals(sql) ? written : new Repairs(typed, sandbox);
+    }
+
+    /** A table function's constant arguments are in no plan, so they are planned as a query of their own. */
+    private void repairArgumentsOf(JsonNode table, Sandbox sandbox) throws SQLException {
+        JsonNode arguments = table.path("children");
+        if (arguments.valueStream().allMatch(argument -> is(argument, "class", "CONSTANT"))
+                || Plans.within(arguments)
+                        .anyMatch(part -> is(part, "class", "SUBQUERY")
+                                || !Names.ofColumn(part).matches("|current_(date|timestamp)|localtimestamp"))) {
+            return;
+        }
+        JsonNode query = sandbox.syntax("select 0");
+        query.withArray("/statements/0/node/select_list").removeAll().addAll((ArrayNode) arguments);
+        JsonNode repaired = sandbox.syntax(ofAgreed(sandbox.spell(query), sandbox));
+        // Their places are not in this query.
+        Plans.within(repaired)
+                .filter(part -> part.has(Syntax.PLACE))
+                .toList()
+                .forEach(part -> ((ObjectNode) part).put(Syntax.PLACE, Integer.MAX_VALUE));
+        ((ObjectNode) table).set("children", repaired.at("/statements/0/node/select_list"));
     }
 
     /** {@link Dialect} makes every division a whole one, which takes no interval. */
@@ -126,12 +164,17 @@ final class Repairs {
                     .forEach(call -> repairs.put(call, widened));
         }
         Doubles doubles = new Doubles(syntax);
-        Sums sums = new Sums(new Operator(plan.path(0)), doubles, syntax);
+        // Other numerics have at most 38 digits, which is far from a double's range.
+        boolean mayOverflow = Plans.within(plan)
+                .anyMatch(term -> text(term, "name").matches("exp|pow|power|\\^")
+                        || Plans.typeOfConstant(term).equals("DOUBLE"));
+        Sums sums = new Sums(new Operator(plan.path(0)), doubles, syntax, mayOverflow);
         apply((term, step) -> {
             Function<JsonNode, Doubles.Kind> kinds = part -> doubles.of(part, step.inputOf(term));
             Spelling spelling = new Spelling(syntax, step, kinds);
             return switch (text(term, "expression_class")) {
-                case "BOUND_FUNCTION" -> leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling);
+                case "BOUND_FUNCTION" ->
+                    leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling, mayOverflow);
                 case "BOUND_CAST" -> repairOfCast(term, kinds, spelling);
                 case "BOUND_CASE" -> spelling.repairOfJoinedArray(term);
                 default -> null;
@@ -139,6 +182,9 @@ final class Repairs {
         });
         sums.check();
         unmarkFloats();
+        if (checksTexts) {
+            Texts.requireIn(syntax);
+        }
         Nesting.boundIn(syntax);
         Meanings.keepIn(syntax);
         String repaired = syntax.spell().stripLeading();
@@ -160,6 +206,11 @@ final class Repairs {
             return null;
         } else if (Plans.typeOf(cast).equals("VARCHAR")) {
             return spelling.repairOfCast(cast);
+        } else if (Plans.typeOf(given).equals("VARCHAR") && !given.has("value")) {
+            return Texts.ofType(Plans.fullTypeOf(cast))
+                    .filter(_ -> !cast.path("try_cast").asBoolean(false))
+                    .map(kind -> kind.check("a") + "::" + Plans.typeOf(cast))
+                    .orElse(null);
         }
         return typeOf(cast).matches("INT\\d")
                         && typeOf(given).equals("FLOAT8")
@@ -206,7 +257,8 @@ final class Repairs {
                 .toList();
         return switch (signatureOf(term)) {
             // A cast would drop the places that a repair of the argument gives it.
-            case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" -> "it + 0::decimal(19)";
+            case "round INT4 INT4", "round INT8 INT4", "trunc INT4 INT4", "trunc INT8 INT4" ->
+                text(term, "name") + "(a + 0::decimal(19), b)";
             case "round INT4", "round INT8", "trunc INT4", "trunc INT8", "sign INT4", "sign INT8" -> "it::double";
             // A cast would make a float of a numeric.
             case "sign FLOAT8" ->
@@ -225,35 +277,47 @@ final class Repairs {
         };
     }
 
-    private @Nullable String repairOf(JsonNode call, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling) {
+    private @Nullable String repairOf(
+            JsonNode call, Function<JsonNode, Doubles.Kind> kinds, Spelling spelling, boolean mayOverflow) {
         if (Plans.typeOf(call).equals("VARCHAR")) {
             return spelling.repairOf(call);
         } else if (is(call, "name", "||") && Plans.typeOf(call).equals("LIST")) {
             return "array_cat(a, b)";
+        } else if (Plans.typeOf(call).equals("DOUBLE") && kinds.apply(call) != Doubles.Kind.FLOAT) {
+            return repairOfNumeric(call, mayOverflow);
         }
         return switch (signatureOf(call)) {
             case "- TIMESTAMPTZ TIMESTAMPTZ" -> "pg_elapsed(a::timestamptz, b::timestamptz)";
             case "date_trunc TEXT TIMESTAMPTZ" -> "pg_trunc(a, b::timestamptz)";
-            case "round FLOAT8" -> kinds.apply(call.at("/children/0")) == Doubles.Kind.FLOAT ? "pg_round(a)" : null;
+            case "round FLOAT8" -> "pg_round(a)";
             case "+ TIMESTAMPTZ INTERVAL", "- TIMESTAMPTZ INTERVAL" ->
-                Plans.valueOf(Plans.uncast(call.at("/children/1")))
-                                .stringValue("")
-                                .matches("-?\\d+ *[a-zA-Z]+")
+                Constants.isOfHours(call.at("/children/1"))
                         ? null
                         : "pg_later(a::timestamptz, " + (is(call, "name", "-") ? "-" : "") + "b::interval)";
             case "+ INTERVAL TIMESTAMPTZ" -> "pg_later(b::timestamptz, a::interval)";
+            // DuckDB's would compare the days first, and so take 1 day to be longer than 25 hours.
+            case "greatest INTERVAL INTERVAL" -> "if(b > a, b, coalesce(a, b))";
+            case "least INTERVAL INTERVAL" -> "if(b < a, b, coalesce(a, b))";
             case ">> INT4 INT4" -> "a >> (b & 31)";
             case ">> INT8 INT8" -> "a >> (b & 63)";
-            default ->
-                Floats.repairOf(
-                        signatureOf(call),
-                        call.path("children")
-                                .valueStream()
-                                .map(syntax::asWritten)
-                                .map(Repairs::typeOf)
-                                .toList(),
-                        call.path("children").valueStream().map(kinds).anyMatch(Doubles.Kind.FLOAT::equals));
+            default -> Floats.repairOf(signatureOf(call));
         };
+    }
+
+    /** Keeps a double that stands for a numeric from the values that no numeric has: infinity, NaN and -0. */
+    private static @Nullable String repairOfNumeric(JsonNode call, boolean mayOverflow) {
+        String name = text(call, "name");
+        if (mayOverflow && name.matches("exp|pow|power|[-+*^]|//")) {
+            // DuckDB reorders conditions unless it knows that one can fail, as a subscript can.
+            return "pg_finite([it][1])";
+        }
+        JsonNode factor = Plans.valueOf(Plans.bare(call.at("/children/1")));
+        boolean keepsSign = switch (name) {
+            case "*", "//" -> factor.isNumber() && factor.asDouble() > 0;
+            case "-" -> call.path("children").size() == 2;
+            default -> !name.matches("%|ceil|ceiling|round|trunc");
+        };
+        return keepsSign ? null : "it + 0";
     }
 
     /** Where decimals meet that need over 38 digits together, DuckDB drops places. This is the most that such a one had, or 0. */
@@ -273,7 +337,7 @@ final class Repairs {
     }
 
     /** Of a decimal, or those in an array. Otherwise 0. */
-    private static int size(JsonNode term, String which) {
+    static int size(JsonNode term, String which) {
         return Plans.fullTypeOf(term).findPath(which).asInt(0);
     }
 }

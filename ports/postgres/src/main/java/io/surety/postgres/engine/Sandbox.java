@@ -7,6 +7,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
@@ -31,6 +32,7 @@ final class Sandbox implements AutoCloseable {
     private final Connection connection;
     private volatile @Nullable Statement running;
     private Map<String, String> renamed = Map.of();
+    private Map<String, List<String>> columns = Map.of();
 
     /** What is done with a prepared statement. */
     interface Use<T> {
@@ -72,6 +74,11 @@ final class Sandbox implements AutoCloseable {
         renamed = views;
     }
 
+    /** By task, the names of its columns. */
+    void knowColumns(Map<String, List<String>> names) {
+        columns = names;
+    }
+
     /** Not for a client's SQL. */
     void execute(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
@@ -96,10 +103,11 @@ final class Sandbox implements AutoCloseable {
             throw Database.readOnly();
         }
         Plans.within(statements).forEach(Sandbox::requireKnownTable);
+        Names.giveIn(syntax);
+        Cases.separateIn(syntax, columns);
         syntax.renameTables(renamed);
-        Lengths.applyIn(syntax);
         Constants.typeIn(syntax);
-        Meanings.nameCalls(syntax);
+        Meanings.keepNullArraysIn(syntax);
         Nesting.boundIn(syntax);
         return Repairs.withIntervalsDivided(syntax.spell(), this);
     }

@@ -129,7 +129,7 @@ record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> k
                     String name = text(fieldOf(type, field), "first");
                     return "to_json(%s) || ':' || coalesce(%s, 'null')"
                             .formatted(
-                                    Literals.quote(name.isEmpty() ? "f" + field : name),
+                                    Literals.quote(name.isEmpty() ? "f" + field : Cases.plain(name)),
                                     asJson(fieldOf(type, field).path("second"), part));
                 });
             default -> (isJson(type) ? value : "to_json(" + value + ")") + "::text";

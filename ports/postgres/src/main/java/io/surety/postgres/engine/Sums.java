@@ -17,7 +17,7 @@ final class Sums {
     private final Syntax syntax;
 
     /** Comes before the other repairs, since a plan's aggregates can be told only by their operands. */
-    Sums(Operator plan, Doubles doubles, Syntax syntax) {
+    Sums(Operator plan, Doubles doubles, Syntax syntax, boolean mayOverflow) {
         this.syntax = syntax;
         Map<String, String> types = new HashMap<>();
         plan.steps()
@@ -25,7 +25,7 @@ final class Sums {
                         .filter(call -> text(call, "name").matches("sum|avg"))
                         .forEach(call -> {
                             JsonNode operand = call.at("/children/0");
-                            String type = doubles.of(operand, step.child(0)) == Doubles.Kind.FLOAT
+                            String type = doubles.of(operand, step.child(0)) == Doubles.Kind.FLOAT || mayOverflow
                                     ? Plans.typeOf(syntax.asWritten(operand))
                                     : "";
                             types.merge(Syntax.operandOf(call), type, (one, other) -> one.equals(other) ? one : "");

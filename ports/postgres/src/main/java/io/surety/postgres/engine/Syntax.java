@@ -141,7 +141,7 @@ final class Syntax {
         } else if (term.path("column_names").size() != 1) {
             return term;
         }
-        String name = Lengths.nameOf(term);
+        String name = Names.ofColumn(term);
         boolean joins = is(query.path("from_table"), "type", "JOIN");
         boolean hidden = ownParts(columns)
                 .filter(star -> is(star, "class", "STAR"))
@@ -153,7 +153,7 @@ final class Syntax {
         return columns.valueStream()
                 .filter(column -> name.equalsIgnoreCase(
                         is(column, "alias", "") && column.has("column_names")
-                                ? Lengths.nameOf(column)
+                                ? Names.ofColumn(column)
                                 : Plans.text(column, "alias")))
                 .findFirst()
                 .orElse(hidden ? columns.path(-1) : term);

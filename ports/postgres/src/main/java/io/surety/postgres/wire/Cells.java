@@ -134,6 +134,8 @@ public final class Cells {
     public static String floatText(Number number) {
         if (!Double.isFinite(number.doubleValue())) {
             return number.toString();
+        } else if (Double.compare(number.doubleValue(), -0.0) == 0) {
+            return "-0";
         }
         BigDecimal digits = new BigDecimal(number.toString()).stripTrailingZeros();
         int exponent = digits.precision() - digits.scale() - 1;

@@ -3,6 +3,7 @@ package io.surety.postgres.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -68,8 +69,14 @@ public final class Literals {
     }
 
     private static String constant(String text, PgType type) {
-        if (type != PgType.NUMERIC) {
-            return cast(quote(text), type);
+        return type == PgType.NUMERIC ? numeric(text) : cast(quote(text), type);
+    }
+
+    /** A constant with all of these digits. */
+    public static String numeric(String text) {
+        if (text.strip().matches("(?i)[-+]?inf(inity)?|nan")) {
+            // No decimal holds these.
+            return cast(quote(text), PgType.FLOAT8);
         } else if (!NUMBER.matcher(text.strip()).matches()) {
             throw SqlState.BAD_DATA.because("a numeric must be a number of ordinary size");
         }
@@ -125,6 +132,13 @@ public final class Literals {
         if (type.bytes > 0 && bytes.length != type.bytes) {
             throw SqlState.BAD_VALUE.because("a binary " + type.sqlName + " has " + type.bytes + " bytes");
         }
+        if (type == PgType.DATE || type == PgType.TIMESTAMP || type == PgType.TIMESTAMPTZ) {
+            BigInteger count = new BigInteger(bytes);
+            // The highest and the lowest number stand for the infinities.
+            if (count.bitCount() == Byte.SIZE * bytes.length - 1) {
+                return count.signum() < 0 ? "-infinity" : "infinity";
+            }
+        }
         try {
             Object value = switch (type) {
                 case BOOL -> in.int8() != 0;
@@ -133,7 +147,7 @@ public final class Literals {
                 case INT8 -> in.int64();
                 case FLOAT4 -> Float.intBitsToFloat(in.int32());
                 case FLOAT8 -> Double.longBitsToDouble(in.int64());
-                case NUMERIC -> Numerics.decode(in).toPlainString();
+                case NUMERIC -> Numerics.decode(in);
                 case TEXT, VARCHAR -> new String(bytes, UTF_8);
                 case DATE -> PgType.EPOCH.toLocalDate().plusDays(in.int32());
                 case TIME ->

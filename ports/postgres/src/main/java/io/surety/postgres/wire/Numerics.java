@@ -6,6 +6,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The binary form of NUMERIC: digits in base 10,000, and the power of the first. */
@@ -14,6 +15,9 @@ final class Numerics {
     private static final int PLACES = 4;
     private static final int NEGATIVE = 0x4000;
     private static final int MAX_DIGITS = 100;
+
+    /** By what stands in the sign's place. */
+    private static final Map<Integer, String> SPECIAL = Map.of(0xC000, "NaN", 0xD000, "Infinity", 0xF000, "-Infinity");
 
     private Numerics() {}
 
@@ -35,12 +39,16 @@ final class Numerics {
         return out.array();
     }
 
-    static BigDecimal decode(Incoming in) {
+    /** Gives its text. */
+    static String decode(Incoming in) {
         int digits = in.int16();
         int weight = in.int16();
         int sign = in.int16();
         int scale = in.int16();
-        if ((sign != 0 && sign != NEGATIVE)
+        String special = SPECIAL.get(sign & 0xFFFF);
+        if (special != null) {
+            return special;
+        } else if ((sign != 0 && sign != NEGATIVE)
                 || IntStream.of(digits, weight, scale).anyMatch(n -> Math.abs(n) > MAX_DIGITS)) {
             throw SqlState.BAD_VALUE.because("a numeric parameter is out of range");
         }
@@ -49,6 +57,7 @@ final class Numerics {
             whole = whole.multiply(BASE).add(BigInteger.valueOf(in.int16()));
         }
         return new BigDecimal(sign == 0 ? whole : whole.negate(), PLACES * (digits - weight - 1))
-                .setScale(scale, RoundingMode.DOWN);
+                .setScale(scale, RoundingMode.DOWN)
+                .toPlainString();
     }
 }

@@ -84,6 +84,7 @@ CREATE MACRO pg_partition_ancestors(id) AS NULL::int;
 CREATE MACRO pg_get_partkeydef(id) AS NULL::text;
 CREATE MACRO pg_advisory_unlock_all() AS '';
 CREATE MACRO pg_table_size(id) AS NULL::bigint;
+CREATE MACRO pg_size_pretty(size) AS CASE WHEN size IS NOT NULL THEN error('pg_size_pretty is not supported: use format_bytes()')::text END;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 
 -- Functions that DuckDB lacks.
@@ -147,11 +148,29 @@ CREATE MACRO pg_trunc(part, moment) AS CASE
 
 -- For Repairs.java too. Going back, DuckDB would take the hours first and the months last.
 CREATE MACRO pg_months(span) AS to_months(12 * year(span) + month(span));
-CREATE MACRO pg_later(moment, span) AS moment + pg_months(span) + to_days(day(span)) + (span - pg_months(span) - to_days(day(span)));
+-- In an hour that comes twice, its sum of days stays in the first, and its cast takes the second, as PostgreSQL does.
+CREATE MACRO pg_days_later(moment, span) AS if(span = interval '0 s', moment, (moment::timestamp + span)::timestamptz);
+CREATE MACRO pg_later(moment, span) AS
+  pg_days_later(pg_days_later(moment, pg_months(span)), to_days(day(span))) + (span - pg_months(span) - to_days(day(span)));
 CREATE MACRO pg_round(x) AS if(abs(x - trunc(x)) = 0.5, 2 * round(x / 2), round(x));
+
+-- For Constants.java. Only the outermost call is checked against agreed.txt.
+CREATE MACRO pg_rounded_time(moment, places) AS coalesce(make_timestamp(round(epoch_us(moment), places - 6)::bigint), NULL);
 
 -- For Meanings.java. DuckDB has a year 0.
 CREATE MACRO pg_year(given) AS CASE WHEN given = 0 THEN error('there is no year 0') ELSE given + (given < 0)::int END;
+CREATE MACRO pg_misplaces(moment, span) AS moment + span <> pg_later(moment, span);
+CREATE MACRO pg_step(start, stop, step) AS CASE
+  WHEN typeof(start) <> 'TIMESTAMP WITH TIME ZONE' OR try_cast(step AS interval) < interval '1 hour' THEN step
+  WHEN len(list_filter(generate_series(try_cast(start AS timestamptz), try_cast(stop AS timestamptz), try_cast(step AS interval)),
+    lambda pg_at: pg_misplaces(pg_at, try_cast(step AS interval)))) > 0
+  THEN error('this series steps into a change of the clocks: make it of timestamps, and cast each to timestamptz') ELSE step END;
+-- Within an hour that the clocks skip or repeat, a frame's edge would also go back, which PostgreSQL's never does.
+CREATE MACRO pg_misframes(moment, span) AS pg_misplaces(moment, span) OR (span = date_trunc('day', span)
+  AND minute(moment) > 0 AND ((moment + span)::timestamp <> moment::timestamp + span OR moment::timestamp::timestamptz <> moment));
+CREATE MACRO pg_frame_key(given, span) AS CASE
+  WHEN typeof(given) = 'TIMESTAMP WITH TIME ZONE' AND pg_misframes(try_cast(given AS timestamptz), span)
+  THEN error('this frame ends in a change of the clocks: give it in hours, or order by a timestamp') ELSE given END;
 CREATE MACRO pg_any(truths) AS list_contains(truths, true) OR (list_count(truths) < len(truths) AND NULL);
 
 -- For Spelling.java.
