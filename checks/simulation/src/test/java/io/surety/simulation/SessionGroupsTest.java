@@ -387,10 +387,10 @@ class SessionGroupsTest {
         Packet packet = new Packet(packetId, 1, 42, repeated);
         Bind bind = new Bind(packet, new Wish(7, rows(1), List.of(5), 0), false);
         long sequence = 0;
-        Reply reply;
-        while (Status.AGAIN.equals(
-                reply = take(node, 0, new InSession(new Caller(connection, turn, ++sequence), bind)))) {
+        Reply reply = take(node, 0, new InSession(new Caller(connection, turn, ++sequence), bind));
+        while (Status.AGAIN.equals(reply)) {
             cluster.simulation().runFor(500);
+            reply = take(node, 0, new InSession(new Caller(connection, turn, ++sequence), bind));
         }
         take(node, 0, new InSession(new Caller(connection, turn, ++sequence), new Answer(packet, true, true)));
         return switch (reply) {
