@@ -30,6 +30,7 @@ A plain stop was wrong too. In `examples/grid.yaml` the readings had `outage` an
 **Its end is not the restart.** Partitions elect leaders some seconds later, and refuse readings until then. The first commit may also lack an agreed clock. So the stop stays open until a survey sees the stream keep up, and then reaches `ahead` further, as a gap does.
 
 **Filled seconds.** Partitions do not log why they closed a second. But one that closed before its deadline, while `outage` was declared, has not run out. The controller knows both. A root hides the doubt only while its oldest unclosed second is before that deadline.
+That alone was not enough: a stream with little history holds nothing, and closes empty seconds well before any deadline. Leaders announce such a second `lateness` before they close it, and that now makes the doubt final. After a stop of under twice the `lateness` they may not, and such a stream then has no label.
 
 A confirmation that was made before a doubt arose is refused. The ticket alone would not do that: it stops a second copy, but not a first one that was held up.
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** When each doubt begins and ends, in a task, a join and their readers. */
@@ -138,6 +139,24 @@ class DoubtsTest {
                 .containsOnly(List.of("stop readings"));
     }
 
+    /** A stream with so little history expects nothing, and so holds nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void andSoDoSecondsThatAreNeverHeld(int secondsOfReadings) {
+        declareOutage();
+        grid.apply(TASKS);
+        grid.run(10);
+        IntStream.range(0, secondsOfReadings).forEach(_ -> grid.sendAt(grid.simulation.nowMs()));
+        grid.run(2);
+        long stopped = now();
+        grid.stopAll(12, Return.COPIES);
+        grid.run(20);
+
+        assertThat(grid.results("hourly", stopped + 2, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
     @Test
     void aDeclaredReturnLeavesTablesInDoubt() {
         start();
@@ -190,11 +209,15 @@ class DoubtsTest {
     }
 
     private void startWithOutage() {
+        declareOutage();
+        goLive();
+    }
+
+    private void declareOutage() {
         grid.declare("ahead: 2s");
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT},"
                 + " key: [home, plug], time: ts, lateness: 3s, remember: 20s, " + HELD + "}}");
         grid.steady = true;
-        goLive();
     }
 
     private void goLive() {

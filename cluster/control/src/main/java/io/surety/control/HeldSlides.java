@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the partitions' leaders have lately told the controller of their holds. No answer or bound rests on it, so it is not replicated. Used on the control replica's loop.
+ * What the partitions' leaders have lately told the controller of their holds. It is not replicated, since each repeats its notice while it holds. Used on the control replica's loop.
  */
 public final class HeldSlides {
     public static final long NOTICE_GAP_MS = 500;
@@ -54,6 +54,7 @@ public final class HeldSlides {
     private final Clock clock;
     private final Supplier<ClusterMap> currentMap;
     private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
+    private final Map<Long, Long> lastEmpty = new HashMap<>();
 
     public HeldSlides(Clock clock, Supplier<ClusterMap> currentMap) {
         this.currentMap = currentMap;
@@ -72,10 +73,25 @@ public final class HeldSlides {
                 sender = sender == null ? last.sender : sender;
             }
             heard.put(notice.partition, new Heard(notice.hold, since, sender, nowMs, false));
+            if (isEmptyAndUnawaited(heard.get(notice.partition))
+                    && currentMap.get().stream(notice.streamId).stream()
+                            .flatMap(stream -> stream.currentPartitions().stream())
+                            .allMatch(partition -> isEmptyAndUnawaited(heard.get(partition.number())))) {
+                lastEmpty.put(notice.streamId, notice.hold.first());
+            }
         } else {
             heard.computeIfPresent(
                     notice.partition, (_, last) -> new Heard(last.hold, last.since, last.sender, nowMs, true));
         }
+    }
+
+    /** The last slide that was about to close with no reading in any partition, since none was expected; or Long.MIN_VALUE. */
+    public long lastEmpty(long streamId) {
+        return lastEmpty.getOrDefault(streamId, Long.MIN_VALUE);
+    }
+
+    private static boolean isEmptyAndUnawaited(@Nullable Heard heard) {
+        return heard != null && heard.hold.readings() == 0 && !heard.hold.lacking();
     }
 
     /** Whether some partition holds this slide or an earlier one. */
@@ -160,6 +176,7 @@ public final class HeldSlides {
     public void forgetOld() {
         byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
         byStream.values().removeIf(Map::isEmpty);
+        lastEmpty.keySet().removeIf(id -> currentMap.get().stream(id).isEmpty());
     }
 
     private boolean holds(@Nullable Heard heard, long slide) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent how many values of the first key column it waits for
  * @param untilMs when the first closes whatever it has
  * @param sender one that has declared no progress past the first, if there is any
+ * @param lacking whether the first is known to lack readings. If not, it closes once senders have had their {@code lateness}.
  */
 public record Hold(
         long first,
@@ -19,4 +20,5 @@ public record Hold(
         long owing,
         long silent,
         long untilMs,
-        @Nullable String sender) {}
+        @Nullable String sender,
+        boolean lacking) {}

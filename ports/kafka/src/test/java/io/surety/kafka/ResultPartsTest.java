@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 class ResultPartsTest {
     private static final String HEAD =
-            "{\"task\":\"t\",\"window_end\":7,\"quality\":{\"cause\":\"a \\\"rows\\\":[\"},\"decided_at\":1800000006.030,\"columns\":[\"k\"],";
+            "{\"task\":\"t\",\"window_end\":7,\"quality\":{\"cause\":\"a \\\"rows\\\":[\",\"doubts\":[{\"cause\":\"stop\",\"from\":1,\"to\":2}]},\"decided_at\":1800000006.030,\"columns\":[\"k\"],";
 
     @Test
     void aSmallResultKeepsEveryDigit() {

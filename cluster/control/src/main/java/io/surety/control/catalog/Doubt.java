@@ -2,6 +2,7 @@ package io.surety.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Locale;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +52,15 @@ public record Doubt(
         return cause == Cause.DECIDED_AGAIN ? through : through + windowSeconds - 1;
     }
 
-    /** Whether its stream still holds all its seconds for their backlog. A second's margin covers the partitions' clocks. */
-    public boolean isAwaitedAt(ClusterMap map, long nowMs) {
+    /**
+     * Whether its stream still holds all its seconds for their backlog. A second's margin covers the partitions' clocks.
+     *
+     * @param lastEmpty by stream id, a slide that was empty, and not held for a backlog
+     */
+    public boolean isAwaitedAt(ClusterMap map, long nowMs, LongUnaryOperator lastEmpty) {
+        long empty = lastEmpty.applyAsLong(subject);
         return awaited
+                && (empty <= from || (through != null && empty > through))
                 && map.stream(subject)
                         .map(stream -> stream.definition().outage())
                         .filter(outage -> nowMs < from * 1000 + outage.latenessMs())

@@ -8,6 +8,7 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +84,15 @@ public final class Doubts {
     }
 
     /** Follows the stops. Called after every survey, once that has noted what is closed. */
-    public static void review(Draft draft) {
+    public static void review(Draft draft, LongUnaryOperator lastEmpty) {
         ClusterMap map = draft.map();
         if (map.backups().doubts().stream().anyMatch(Doubts::mayChange)) {
             ControlState state = draft.state();
             replace(
                     draft,
                     map.backups().doubts().stream()
-                            .flatMap(doubt ->
-                                    Stream.ofNullable(mayChange(doubt) ? follow(draft, state, doubt) : doubt)));
+                            .flatMap(doubt -> Stream.ofNullable(
+                                    mayChange(doubt) ? follow(draft, state, doubt, lastEmpty) : doubt)));
         }
     }
 
@@ -103,13 +104,13 @@ public final class Doubts {
      * A stop lasts until its stream keeps up with the clock, or holds seconds by its own rule, and reaches as far as a
      * reading may have been sent ahead. A held second that closes before its deadline has been filled. Null once all have.
      */
-    private static @Nullable Doubt follow(Draft draft, ControlState state, Doubt stop) {
+    private static @Nullable Doubt follow(Draft draft, ControlState state, Doubt stop, LongUnaryOperator lastEmpty) {
         StreamEntry stream = state.map().stream(stop.subject()).orElse(null);
         if (stream == null) {
             return null;
         }
         long closed = state.closed().getOrDefault(stream.id(), Long.MIN_VALUE);
-        boolean awaited = stop.isAwaitedAt(state.map(), draft.clusterTimeMs());
+        boolean awaited = stop.isAwaitedAt(state.map(), draft.clusterTimeMs(), lastEmpty);
         long from = awaited ? Math.max(stop.from(), closed) : stop.from();
         long to = stop.through() == null ? Math.max(stop.to(), stream.reachAt(draft.clusterTimeMs())) : stop.to();
         boolean over = stop.through() != null

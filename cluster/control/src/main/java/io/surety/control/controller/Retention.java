@@ -5,7 +5,6 @@ import io.surety.control.ResultHeader;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
-import io.surety.control.catalog.Doubts;
 import io.surety.control.catalog.Draft;
 import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Mending;
@@ -91,7 +90,6 @@ final class Retention {
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
             forgetTerms(draft, survey, stream);
         }
-        Doubts.review(draft);
     }
 
     private static List<FeedId> outputsBeside(ClusterMap map, StreamEntry stream) {

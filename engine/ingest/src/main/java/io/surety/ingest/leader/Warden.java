@@ -188,7 +188,8 @@ final class Warden {
                         ? debts.owingHomes()
                         : silent.awaitedPast(slide - 1).size(),
                 slide * 1000 + outage.latenessMs(),
-                context.senders().behind(slide));
+                context.senders().behind(slide),
+                wakeAtMs == Long.MAX_VALUE);
         context.holds(hold);
     }
 
