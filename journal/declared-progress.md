@@ -25,3 +25,10 @@ Leaders keep the least that they were told, so that gap uses up slack before it 
 - **Not knowing is not a hold to be waited out.** After a hold, a new leader waits a whole `lateness` for backlog. If lacking word counted as one, every failover would cost that. So only a sender that is behind by its own word starts that wait.
 
 **Left out.** A sender cannot list its homes. So under `keys: silent`, no second closes early while any sender is behind it.
+
+## Two limits that declaring does not lift
+
+| limit | one history | its twin | what is done |
+| --- | --- | --- | --- |
+| The backlog for a restore's gap | Devices still have it. | The old cluster acknowledged it, and nobody will send it. | It is `late`, and results have a `gap`. A sender's progress would speak of verdicts that were lost. `OwedSecondsTest` |
+| The coverage of a filtered task that is added in a hold | The silent homes would pass its filter. | They would not. | They count as missing, so `coverage` is too low and never too high. `CoverageOfRowsTest` |

@@ -82,8 +82,8 @@ class OutageTest {
         assertThat(partition().closedThrough()).isEqualTo(first + 4);
         assertThat(stream.send(readings(first + 4, 0, 1)).of(0)).isEqualTo(Verdict.LATE);
         assertThat(stream.send(readings(first + 5, 0, 1)).of(0)).isEqualTo(Verdict.SAVED);
-        run(144, _ -> 0);
-        assertThat(partition().closedThrough()).isEqualTo(first + 148);
+        run(114, _ -> 0);
+        assertThat(partition().closedThrough()).isEqualTo(first + 118);
         run(1, _ -> 0);
         assertClosesOnTime();
         Replay.check(stream, 0);

@@ -85,9 +85,9 @@ class RandomSilencesTest {
         Outage outage = new Outage(0.95, 60_000, Outage.Keys.values()[seed / 4 % 2]);
         MeteredHomes homes = new MeteredHomes(seed, 1 + seed % 3, PERIODS_MS[seed % 4], outage, 100);
         homes.run(100);
-        long backAtMs = homes.nowMs() + random.nextInt(95_000, 145_000);
+        long backAtMs = homes.nowMs() + random.nextInt(95_000, 118_000);
         homes.silence(0, seed % 3 == 0 ? 100 : 20, homes.nowMs(), backAtMs, 0);
-        homes.run(170);
+        homes.run(145);
 
         assertSavesFrom(backAtMs - 58_000, homes);
     }

@@ -47,13 +47,13 @@ public final class Habits {
 
     /**
      * An open slide is judged by what the fleet did before this one. That is the slide itself, unless a hold is running out.
-     * All the slides that it held half a minute later are then still owed, so that an outage which is too long loses only
+     * All the slides that it held then are still owed, for half a minute at least, so that an outage which is too long loses only
      * those that are past their deadlines.
      *
      * @param heldSlides how many a hold has as it runs out
      */
     public long judgedSince(long slide, long heldSlides) {
-        return slide < expiredFrom + RecentCounts.UNPROVEN_SECONDS + heldSlides ? expiredFrom : slide;
+        return slide < expiredFrom + Math.max(RecentCounts.UNPROVEN_SECONDS, heldSlides) ? expiredFrom : slide;
     }
 
     /** The newest slide whose readings have usually begun to come by a time. A fleet that always lags is not silent. */
