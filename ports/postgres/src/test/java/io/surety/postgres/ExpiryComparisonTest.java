@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,12 +39,12 @@ class ExpiryComparisonTest extends Fixture {
 
     @ParameterizedTest
     @ValueSource(longs = {5, 6})
-    void aQueryThatStaysWithinWhatIsRetainedIsAnswered(long seed) throws SQLException {
+    void aQueryThatStaysWithinWhatIsRetainedIsAnsweredAsRetained(long seed) throws SQLException {
         begin(seed);
         near = true;
         for (int count = 0; count < QUERIES; count++) {
             String query = query();
-            compare(query, answer(query, "loads"), answer(query, "older"));
+            compare(query, answer(query, "retained.loads"), answer(query, "older"));
         }
         assertThat(String.join("\n", wrong)).isEmpty();
     }
@@ -52,12 +53,38 @@ class ExpiryComparisonTest extends Fixture {
     @ValueSource(longs = {7, 8})
     void aQueryWithARetainedStartIsAnswered(long seed) throws SQLException {
         begin(seed);
-        String since = " where window_end >= to_timestamp(" + (FakeResults.OLDEST + 3) + "))";
         for (int count = 0; count < QUERIES; count++) {
+            String since = " where " + start(FakeResults.OLDEST + 3) + ")";
             String query = query();
-            compare(query, answer(query, "(from loads" + since), answer(query, "(from older" + since));
+            compare(query + since, answer(query, "(from loads" + since), answer(query, "(from older" + since));
         }
         assertThat(String.join("\n", wrong)).isEmpty();
+    }
+
+    @Test
+    void aStartIsRefusedExactlyIfAnExpiredSecondPassesIt() throws SQLException {
+        begin(9);
+        for (int count = 0; count < QUERIES; count++) {
+            long second = FakeResults.OLDEST + random.nextInt(-2, 3);
+            String query = "select count(*), min(load) from TASK where " + start(second);
+            List<String> answer = answer(query, "loads");
+            assertThat(answer).as(query).isEqualTo(second < FakeResults.OLDEST ? REFUSED : answer(query, "older"));
+        }
+    }
+
+    /** Some way to say that window_end is this second or later. */
+    private String start(long second) {
+        String time = "to_timestamp(" + second + ")";
+        String ago = "interval '" + (FakeResults.NEWEST - second) + " s'";
+        return any(
+                "window_end >= " + time,
+                "window_end >= " + time,
+                "window_end::timestamp >= " + time + "::timestamp",
+                "window_end at time zone 'Asia/Tokyo' >= " + time + " at time zone 'Asia/Tokyo'",
+                "window_end + interval '1 day' >= " + time + " + interval '1 day'",
+                "extract(epoch from window_end) * 1000 >= " + second * 1000,
+                "to_timestamp(" + FakeResults.NEWEST + ") - window_end <= " + ago,
+                "window_end >= (select max(window_end) - " + ago + " from loads)");
     }
 
     private void begin(long seed) {
@@ -100,7 +127,7 @@ class ExpiryComparisonTest extends Fixture {
     private String joined() {
         return "select o.window_end as t, o.home, l.load as v from older o %s TASK l on l.home = o.home and l.window_end = %s%s"
                 .formatted(
-                        near ? any("join", "left join") : "left join",
+                        any("join", "left join"),
                         any("o.window_end", "o.window_end - " + span()),
                         any(
                                 "",
@@ -150,7 +177,17 @@ class ExpiryComparisonTest extends Fixture {
                 total + "(select * from ROWS order by t desc, home limit " + count() + ") q",
                 "select distinct t from (select * from ROWS order by t desc, home limit " + count() + ") q",
                 total + "(values (1), (3)) h(id), lateral (select v from ROWS where home = id order by t desc limit "
-                        + count() + ") q");
+                        + count() + ") q",
+                "select (array_agg(v order by t desc))[" + count() + "] from ROWS where home = 1",
+                "select arg_max(n, d) from (select " + bucket() + " as d, count(*) as n from ROWS group by 1) q",
+                "select (select count(*) from (select 1 from ROWS where home = 1 and t < e order by t desc limit "
+                        + count() + ") q) from (values (to_timestamp(" + FakeResults.NEWEST + "))) n(e)",
+                "with n as (select v, row_number() over (order by t desc) as r from ROWS where home = 1)"
+                        + " select b.v from n a join n b on b.r = a.r + " + count() + " where a.r = 1",
+                total + "(select * from ROWS where home = 1 order by 1 desc limit " + count() + ") q",
+                total + "(select * from ROWS where home = 1 order by home, t desc limit " + count() + ") q",
+                "select sum(v) over () from (select * from ROWS where home = 1 order by t desc limit " + count()
+                        + ") q");
     }
 
     private String bucket() {

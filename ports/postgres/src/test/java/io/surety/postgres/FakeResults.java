@@ -51,6 +51,9 @@ final class FakeResults implements ResultSource {
     /** If not, every task began with the results that it has. */
     volatile boolean hasLostResults = true;
 
+    /** Moves every window_end. */
+    volatile long shiftSeconds;
+
     volatile boolean dropsLines;
     volatile Runnable beforeRead = () -> {};
     final Semaphore stuckReads = new Semaphore(0);
@@ -62,13 +65,13 @@ final class FakeResults implements ResultSource {
 
     @Override
     public Task find(TaskTable table) {
-        return new Task(table.name(), taskId.get(), NEWEST);
+        return new Task(table.name(), taskId.get(), NEWEST + shiftSeconds);
     }
 
     @Override
     public void requireRetained(Task task, long from) {
         if (hasLostResults
-                && from < OLDEST
+                && from < OLDEST + shiftSeconds
                 && !List.of(KEPT.name(), OLDER.name()).contains(task.name())) {
             throw SqlState.GONE.because("no longer retained");
         }
@@ -79,11 +82,14 @@ final class FakeResults implements ResultSource {
         beforeRead.run();
         if (task.id() != taskId.get()) {
             throw SqlState.NO_TABLE.because("another task has its name");
+        } else if (slice.from() != Slice.OLDEST) {
+            requireRetained(task, slice.from());
         }
-        long from = Math.max(slice.from(), task.name().equals(OLDER.name()) ? START : OLDEST);
+        long from = Math.max(slice.from(), (task.name().equals(OLDER.name()) ? START : OLDEST) + shiftSeconds)
+                - shiftSeconds;
         reads.add((from - START) + "-" + (slice.until() - START)
                 + slice.key().stream().map(part -> "/" + part).collect(Collectors.joining()));
-        Iterator<Long> slides = LongStream.rangeClosed(from, Math.min(lastWithRows, slice.until()))
+        Iterator<Long> slides = LongStream.rangeClosed(from, Math.min(lastWithRows, slice.until() - shiftSeconds))
                 .iterator();
         return new Lines() {
             @Override
@@ -107,7 +113,7 @@ final class FakeResults implements ResultSource {
         };
     }
 
-    private static String line(long slide, List<String> key) {
+    private String line(long slide, List<String> key) {
         String rows = IntStream.range(0, 10)
                 .filter(home -> List.of("" + home, "it's " + home)
                         .subList(0, key.size())
@@ -119,6 +125,7 @@ final class FakeResults implements ResultSource {
         return """
                 {"task":"loads","window_end":%d,"quality":{"level":"exact","rank_error":0,"coverage":1%s},"globals":{},\
                 "columns":["home","name","load","share","odd","seen"],"rows":[%s]}
-                """.formatted(slide, slide == NEWEST ? ",\"gap\":[1,2],\"doubts\":[{\"cause\":\"stop\"}]" : "", rows);
+                """.formatted(
+                slide + shiftSeconds, slide == NEWEST ? ",\"gap\":[1,2],\"doubts\":[{\"cause\":\"stop\"}]" : "", rows);
     }
 }

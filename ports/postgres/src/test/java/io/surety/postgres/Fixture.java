@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +30,7 @@ abstract class Fixture {
     final FakeResults results = new FakeResults();
     Connection connection;
     private final List<AutoCloseable> opened = new CopyOnWriteArrayList<>();
+    private @Nullable Connection retained;
     private int port;
 
     @BeforeEach
@@ -52,8 +54,13 @@ abstract class Fixture {
     }
 
     Connection connect(String options) throws SQLException {
+        return connect("surety", options);
+    }
+
+    Connection connect(String database, String options) throws SQLException {
         Connection made = DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + port + "/surety?sslmode=disable&gssEncMode=disable&" + options,
+                "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?sslmode=disable&gssEncMode=disable&"
+                        + options,
                 "reader",
                 "");
         opened.add(made);
@@ -61,7 +68,20 @@ abstract class Fixture {
     }
 
     List<String> ask(String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
+        return ask(sql, connection);
+    }
+
+    /** Of the database retained. */
+    List<String> askRetained(String sql) throws SQLException {
+        if (retained == null) {
+            retained = connect("retained", "");
+            ask("set time zone 'UTC'", retained);
+        }
+        return ask(sql, retained);
+    }
+
+    private static List<String> ask(String sql, Connection at) throws SQLException {
+        try (Statement statement = at.createStatement()) {
             return statement.execute(sql) ? lines(statement.getResultSet()) : List.of();
         } catch (SQLException failure) {
             throw new SQLException(sql + ": " + failure.getMessage(), failure.getSQLState(), failure);

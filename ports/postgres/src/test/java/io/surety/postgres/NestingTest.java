@@ -31,7 +31,7 @@ class NestingTest extends Fixture {
         for (int depth = 0; depth < LEVELS; depth++) {
             term = level.replace("@", term);
         }
-        assertThat(ask("select x = %2$s from (select %1$s as x from loads where load = 2.049 group by %1$s) t"
+        assertThat(askRetained("select x = %2$s from (select %1$s as x from loads where load = 2.049 group by %1$s) t"
                         .formatted(term, answer)))
                 .containsExactly("t");
     }

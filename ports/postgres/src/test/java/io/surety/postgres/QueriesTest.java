@@ -57,9 +57,9 @@ class QueriesTest extends Fixture {
             home = 3 and window_end < '2027-01-15 08:00:20Z' or home = 5 and window_end > '2027-01-15 08:01:30Z' | 10-19/3 91-99/5
             """)
     void readsOnlyTheSlidesAndKeysAskedFor(String filter, String reads) throws SQLException {
-        List<String> answer = ask("select count(*), sum(load) from loads where " + filter);
+        List<String> answer = askRetained("select count(*), sum(load) from loads where " + filter);
         assertThat(String.join(" ", results.reads)).isEqualTo(reads);
-        assertThat(ask("select count(*) filter (where %1$s), sum(load) filter (where %1$s) from loads"
+        assertThat(askRetained("select count(*) filter (where %1$s), sum(load) filter (where %1$s) from loads"
                         .formatted(filter)))
                 .isEqualTo(answer);
         assertThat(results.reads.getLast()).isEqualTo("10-99");
@@ -83,7 +83,7 @@ class QueriesTest extends Fixture {
             """)
     void aFilterOnWhatNeedsEveryRowReadsThemAllButMustBeRetained(String inner, String count) throws SQLException {
         String from = "select count(x) from (" + inner + ") t(e, x) where e >= ";
-        assertThat(ask(from + "'2027-01-15 08:01:00Z'")).containsExactly(count);
+        assertThat(askRetained(from + "'2027-01-15 08:01:00Z'")).containsExactly(count);
         refused(from + "'2020-01-01'", "72000");
     }
 
@@ -91,13 +91,13 @@ class QueriesTest extends Fixture {
     void eachUseOfACommonTableMustBeRetained() throws SQLException {
         String query = "with t as (select window_end as e, sum(load) from loads group by 1)"
                 + " select (select count(*) from t), count(*) from t where e >= ";
-        assertThat(ask(query + "'2027-01-15 08:01:00Z'")).containsExactly("90|40");
+        assertThat(askRetained(query + "'2027-01-15 08:01:00Z'")).containsExactly("90|40");
         refused(query + "'2020-01-01'", "72000");
     }
 
     @Test
     void theNewestTimeCanBeJoinedWith() throws SQLException {
-        assertThat(ask("with n as (select max(window_end) as t from loads)"
+        assertThat(askRetained("with n as (select max(window_end) as t from loads)"
                         + " select count(*) from loads join n on window_end > t - interval '5 s'"))
                 .containsExactly("50");
     }
@@ -206,7 +206,7 @@ class QueriesTest extends Fixture {
         refused("select * from generate_series(1, 100000000)", "54000");
         refused(
                 IntStream.range(1, 40)
-                        .mapToObj("(select home from loads limit %d)"::formatted)
+                        .mapToObj("(select home from retained.loads limit %d)"::formatted)
                         .collect(Collectors.joining(" union all ")),
                 "54000");
         refused("select time '24:00'", "22000");

@@ -13,7 +13,7 @@ class RewrittenQueriesTest extends Fixture {
     void constantsKeepTheirTypes(String term) throws SQLException {
         String query = "select " + term + " from loads";
 
-        assertThat(ask(query + " having max(window_end) - min(window_end) > interval '0 s'"))
+        assertThat(askRetained(query + " having max(window_end) - min(window_end) > interval '0 s'"))
                 .isEqualTo(ask(query));
     }
 }

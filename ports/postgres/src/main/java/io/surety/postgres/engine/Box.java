@@ -10,14 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The rows between two inclusive window_ends that have these values, by column. A filter lets through some boxes at most. */
 record Box(long from, long until, Map<Integer, String> values) {
     static final Box ALL = new Box(Slice.OLDEST, Long.MAX_VALUE, Map.of());
 
-    /** A range whose ends cannot be told. It starts before any result, so it needs all of them, or a start beside it. */
-    static final Box UNCLEAR = new Box(-(1L << 41), Long.MAX_VALUE, Map.of());
+    /** A start before any result. */
+    static final long LONG_AGO = -(1L << 40);
 
     private static final long MAX_BOXES = 1024;
 
@@ -28,13 +27,8 @@ record Box(long from, long until, Map<Integer, String> values) {
         return new Box(from, until, Map.of());
     }
 
-    /** Its range alone, moved. An end that is open or unclear stays so. */
-    Box later(long seconds) {
-        return between(from <= UNCLEAR.from ? from : from + seconds, until == ALL.until ? until : until + seconds);
-    }
-
-    static List<Box> either(List<Box> some, List<Box> others) {
-        return Stream.concat(some.stream(), others.stream()).distinct().toList();
+    boolean hasStart() {
+        return from != ALL.from;
     }
 
     /** At least the rows that are in both. */
@@ -53,7 +47,7 @@ record Box(long from, long until, Map<Integer, String> values) {
     private static List<Box> around(List<Box> boxes) {
         return List.copyOf(boxes.stream()
                 .collect(Collectors.toMap(
-                        box -> box.from == ALL.from,
+                        Box::hasStart,
                         box -> box,
                         (one, other) -> between(Math.min(one.from, other.from), Math.max(one.until, other.until))))
                 .values());

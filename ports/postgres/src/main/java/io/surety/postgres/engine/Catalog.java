@@ -21,6 +21,11 @@ import java.util.stream.Stream;
 
 /** Keeps a view for each task, and what PostgreSQL's catalog would say of them. */
 final class Catalog {
+    /** The schema whose tables are plain SQL over what is retained, and the database in which all are. */
+    static final String RETAINED = "retained";
+
+    private static final List<String> SCHEMAS = List.of("public", RETAINED);
+
     /** Ids below it are PostgreSQL's own. */
     private static final int FIRST_OID = 16_384;
 
@@ -80,7 +85,9 @@ final class Catalog {
             return;
         }
         tables = current;
-        sandbox.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        for (String schema : SCHEMAS) {
+            sandbox.execute("DROP SCHEMA IF EXISTS %1$s CASCADE; CREATE SCHEMA %1$s".formatted(schema));
+        }
         Map<String, String> renamed = new HashMap<>();
         for (TaskTable table : current) {
             // DuckDB ignores case, and must not answer with another task's rows.
@@ -90,11 +97,15 @@ final class Catalog {
                     > 1) {
                 renamed.put(table.name(), table.name() + "#" + renamed.size());
             }
-            sandbox.execute("CREATE VIEW public.%s AS FROM %s(%s)"
-                    .formatted(
-                            Syntax.quoted(renamed.getOrDefault(table.name(), table.name())),
-                            ResultsFunction.NAME,
-                            Literals.quote(table.name())));
+            for (String schema : SCHEMAS) {
+                sandbox.execute("CREATE VIEW %s.%s AS FROM %s(%s, %b)"
+                        .formatted(
+                                schema,
+                                Syntax.quoted(renamed.getOrDefault(table.name(), table.name())),
+                                ResultsFunction.NAME,
+                                Literals.quote(table.name()),
+                                schema.equals(RETAINED)));
+            }
         }
         sandbox.rename(renamed);
         sandbox.knowColumns(current.stream()

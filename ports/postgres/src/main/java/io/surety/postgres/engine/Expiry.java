@@ -1,95 +1,135 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.link.TaskTable;
-import io.surety.postgres.wire.SqlFailure;
+import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Settles what a query reads, and refuses one that needs results which have expired. */
-final class Expiry {
+/**
+ * Settles what a query reads, and refuses it if expired results could change its answer. Once a task has lost results,
+ * each scan of it needs a start: a filter that no expired second passes. Without one, only {@link PlainForms} are answered.
+ */
+record Expiry(Sandbox sandbox, Catalog catalog) {
     private static final Pattern COMMON_QUERY =
             Pattern.compile("\\bas ?(?:materialized ?)?(?=\\([( ]*+(?:select|with|values|from|table)\\b)");
-    private final Sandbox sandbox;
-    private final Catalog catalog;
-    private final Picks picks = new Picks();
-    private final Frames frames = new Frames();
-    private final Compared compared = new Compared();
-    private final Kept kept = new Kept();
 
-    Expiry(Sandbox sandbox, Catalog catalog) throws SQLException {
-        this.sandbox = sandbox;
-        this.catalog = catalog;
-        picks.register(sandbox.connection());
-        frames.register(sandbox.connection());
-        compared.register(sandbox.connection());
-        kept.register(sandbox.connection());
-    }
+    /** It would make each ORDER BY look as if it had a LIMIT. */
+    private static final Pattern ROW_LIMIT = Pattern.compile("(?i) limit " + (Database.MAX_ROWS + 1) + "\\z");
 
-    int answer(String query, Reading reads, Map<String, String> settings, Sandbox.Use<Integer> use)
-            throws SQLException {
-        String sql = query;
-        List<JsonNode> plans = plansOf(SqlText.of(sql));
-        Map<String, List<Box>> wanted = wanted(plans, reads, Evidence.NONE);
-        wanted.forEach((task, boxes) -> reads.want(table(task), boxes));
-        boolean inDoubt = doubt(wanted, reads).isPresent();
-        if (inDoubt) {
-            String marked = compared.markedIn(sql, sandbox);
-            String numbered = Frames.numberedIn(marked, sandbox);
-            plans = numbered.equals(sql) ? plans : plansOf(SqlText.of(numbered));
-            plans.forEach(Compared::unwrapIn);
-            List<Operator> steps = plans.stream()
-                    .flatMap(plan -> new Operator(plan, null, tasks(reads), Evidence.NONE).steps())
-                    .toList();
-            kept.expect(steps.stream().flatMap(Latest::of).toList());
-            sql = picks.notedIn(frames.notedIn(marked, steps, sandbox), Ranks.lastKeptIn(plans), sandbox);
+    /** Runs a client's query, which must be in a transaction. {@code use} returns how many rows it gave. */
+    int answer(String sql, Reading reads, Map<String, String> settings, Sandbox.Use<Integer> use) throws SQLException {
+        boolean allRetained = Catalog.RETAINED.equals(settings.get("database"));
+        Query query = new Query(sql, reads, allRetained);
+        if (query.loss.isPresent() && PlainForms.objection(query.plan, catalog).isPresent()) {
+            String settled = new Subqueries(sandbox, catalog, part -> new Query(part, reads, allRetained)).runIn(sql);
+            query = settled.equals(sql) ? query : new Query(settled, reads, allRetained);
         }
-        int rows = sandbox.prepared(sql, use);
-        if (inDoubt) {
-            doubt(wanted(plans, reads, new Trials(sandbox, picks, frames, compared, kept, reads)), reads)
-                    .ifPresent(refusal -> {
-                        throw refusal;
-                    });
+        if (query.loss.isPresent()) {
+            query.refuseFor(PlainForms.objection(query.plan, catalog));
+        }
+        int rows = query.run(use);
+        if (rows == 0 && query.loss.isPresent() && PlainForms.skipsRows(query.plan)) {
+            query.refuseFor(Optional.of("an OFFSET past the last row"));
         }
         return rows;
     }
 
-    /** Plans that read the same rows as the query, and show what it asks of them. */
-    private List<JsonNode> plansOf(SqlText query) throws SQLException {
-        // DuckDB makes an aggregate of a filter on row_number, where Ranks cannot find it.
-        String ranked = query.code().replaceAll("\\brow_number ?\\( ?\\)", "rank()");
-        List<JsonNode> plans =
-                new ArrayList<>(sandbox.plans(query.spell(ranked), true).values());
-        // A common table that is used twice runs once, which hides the range that each use asks for.
-        String inlined = COMMON_QUERY.matcher(ranked).replaceAll("as not materialized ");
-        if (!inlined.equals(ranked)) {
-            plans.addAll(sandbox.plans(query.spell(inlined), true).values());
+    /** What one scan lets through to the rest of its query. */
+    private record Scanned(TaskTable table, boolean retained, List<Box> boxes) {
+        boolean hasStart() {
+            return boxes.stream().allMatch(Box::hasStart);
         }
-        return plans;
     }
 
-    private TaskTable table(String task) {
-        return catalog.table(task).orElseThrow();
-    }
+    /** A query, planned. */
+    final class Query {
+        final Operator plan;
+        /** What a task has lost, if a scan of it needs a start and has none. */
+        final Optional<String> loss;
 
-    private Map<String, List<Box>> wanted(List<JsonNode> plans, Reading reads, Evidence evidence) {
-        return PlanFilters.wanted(plans, tasks(reads), evidence);
-    }
+        private final String sql;
+        private final Reading reads;
+        private final List<TaskTable> open;
+        private final List<Scanned> scans;
+        /** Those of the plan that runs too. */
+        private final List<Scanned> allScans;
 
-    private Operator.Tasks tasks(Reading reads) {
-        return new Operator.Tasks(
-                task -> reads.newestWithRows(table(task)),
-                reads::oldestRead,
-                task -> table(task).key());
-    }
+        Query(String sql, Reading reads, boolean allRetained) throws SQLException {
+            this.sql = sql;
+            this.reads = reads;
+            SqlText text = SqlText.of(ROW_LIMIT.matcher(sql).replaceFirst(""));
+            // DuckDB makes an aggregate of a filter on row_number. With rank, the same filters reach the scans.
+            String ranked = text.code().replaceAll("\\brow_number ?\\( ?\\)", "rank()");
+            // A common table that is used twice runs once, which hides the range that each use asks for.
+            String inlined = COMMON_QUERY.matcher(ranked).replaceAll("as not materialized ");
+            plan = planOf(text.spell(inlined));
+            scans = scansOf(plan);
+            allScans = inlined.equals(ranked)
+                    ? scans
+                    : Stream.concat(scans.stream(), scansOf(planOf(text.spell(ranked))).stream())
+                            .toList();
+            open = scans.stream()
+                    .filter(scan -> !allRetained && !scan.retained && !scan.hasStart())
+                    .map(Scanned::table)
+                    .distinct()
+                    .toList();
+            loss = lossNow();
+        }
 
-    private Optional<SqlFailure> doubt(Map<String, List<Box>> wanted, Reading reads) {
-        return wanted.entrySet().stream()
-                .flatMap(task -> reads.doubt(table(task.getKey()), task.getValue()).stream())
-                .findFirst();
+        private Optional<String> lossNow() {
+            return open.stream().flatMap(task -> reads.loss(task).stream()).findFirst();
+        }
+
+        private Operator planOf(String spelled) throws SQLException {
+            return new Operator(sandbox.plans(spelled, true).path(0));
+        }
+
+        private List<Scanned> scansOf(Operator root) throws SQLException {
+            List<Scanned> found = new ArrayList<>();
+            for (Operator scan : root.steps().filter(Operator::isScan).toList()) {
+                TaskTable table = catalog.table(scan.task()).orElseThrow();
+                found.add(
+                        new Scanned(table, scan.isRetained(), PlanFilters.of(scan, new Rising(sandbox, reads, table))));
+            }
+            return found;
+        }
+
+        <T> T run(Sandbox.Use<T> use) throws SQLException {
+            byTask(allScans).forEach(reads::want);
+            byTask(scans).forEach(reads::requireStarts);
+            T answer = sandbox.prepared(sql, use);
+            // A scan that began at whatever was oldest may have begun later than was judged.
+            byTask(scans).forEach((task, boxes) -> {
+                if (reads.beganAtOldest(task)) {
+                    reads.requireStarts(task, boxes);
+                }
+            });
+            if (loss.isEmpty()
+                    && lossNow().isPresent()
+                    && PlainForms.objection(plan, catalog).isPresent()) {
+                throw SqlState.GONE.because("a task's first results expired while the query ran: ask again");
+            }
+            return answer;
+        }
+
+        private static Map<TaskTable, List<Box>> byTask(List<Scanned> some) {
+            return some.stream()
+                    .collect(Collectors.groupingBy(
+                            Scanned::table, Collectors.flatMapping(scan -> scan.boxes.stream(), Collectors.toList())));
+        }
+
+        private void refuseFor(Optional<String> objection) {
+            if (objection.isPresent()) {
+                throw SqlState.GONE.because(
+                        loss.orElseThrow() + ", so " + objection.get() + " needs a start:"
+                                + " add window_end >= '...' where the task is read, or read retained.TASK for only what is there");
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Keeps nested calls from growing exponentially, where a macro or {@link Meanings} writes an argument out several times. */
 final class Nesting {
-    /** Up to here copies are better, since {@link PlanFilters} and {@link Formula} cannot see through a lambda. */
+    /** Up to here copies are better, since {@link PlanFilters} cannot see through a lambda. */
     private static final int MAX_COPIES = 64;
 
     /** By function, how often each argument is written out. */

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /** Puts a task's newest time in place of the usual way to ask for it, which would read all results, twice. */
 final class Newest {
     private static final Pattern NEWEST = Pattern.compile(
-            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.)?([\\w\"]+)(?=$| ?\\))");
+            "(?<=^|\\(|\\( )select max ?\\( ?window_end ?\\)(?: as [\\w\"]+)? from (?:public\\.|retained\\.)?([\\w\"]+)(?=$| ?\\))");
     private static final Pattern COMMON_TABLE =
             Pattern.compile("([\\w\"]++) ?(?:\\([^()]*+\\) ?)?as ?(?:not )?(?:materialized ?)?\\(");
 
@@ -20,16 +20,15 @@ final class Newest {
                             .matcher(query.code())
                             .results()
                             .noneMatch(common -> query.plain(common.group(1)).equalsIgnoreCase(task));
-            OptionalLong newest =
-                    isTask ? reads.newestWithRows(catalog.table(task).orElseThrow()) : OptionalLong.empty();
-            if (newest.isEmpty()) {
+            if (!isTask) {
                 return "$0";
             }
+            OptionalLong newest = reads.newestWithRows(catalog.table(task).orElseThrow());
             // Only as a bare constant is it folded into a filter.
             boolean compared = query.code()
                     .substring(Math.max(0, found.start() - 12), found.start())
                     .matches(".*([=<>]|\\bbetween|\\band) ?\\( ?");
-            String time = "to_timestamp(" + newest.getAsLong() + ")";
+            String time = newest.isPresent() ? "to_timestamp(" + newest.getAsLong() + ")" : "null::timestamptz";
             return compared ? time : "$0 where window_end = " + time;
         });
     }

@@ -6,10 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +14,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A step of a plan. */
-record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence evidence) {
-    /**
-     * @param newest by task, the window_end of its newest result that has rows
-     * @param oldest by task, that of the first rows that a scan with no start has read
-     * @param key by task, the cells of its key
-     */
-    record Tasks(
-            Function<String, OptionalLong> newest,
-            Function<String, OptionalLong> oldest,
-            Function<String, List<Integer>> key) {}
-
-    /** For a look at a plan's shape and types alone. */
+record Operator(JsonNode node, @Nullable Operator parent) {
     Operator(JsonNode plan) {
-        this(
-                plan,
-                null,
-                new Tasks(_ -> OptionalLong.empty(), _ -> OptionalLong.empty(), _ -> List.of()),
-                Evidence.NONE);
+        this(plan, null);
     }
 
     String type() {
@@ -42,7 +24,7 @@ record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence 
     }
 
     Operator child(int side) {
-        return new Operator(node.path("children").path(side), this, tasks, evidence);
+        return new Operator(node.path("children").path(side), this);
     }
 
     static boolean isScan(JsonNode node) {
@@ -58,30 +40,13 @@ record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence 
         return node.at("/parameters/0/value").asString("");
     }
 
+    /** Of a scan: whether it is of the schema {@link Catalog#RETAINED}. */
+    boolean isRetained() {
+        return node.at("/parameters/1/value").asBoolean(false);
+    }
+
     boolean isJoin() {
         return node.has("join_type") || type().equals("CROSS_PRODUCT");
-    }
-
-    /** How it picks some first rows of its input, if it does. */
-    Optional<Picks.Kind> picking() {
-        if (type().matches("TOP_N|LIMIT") || Plans.is(node, "distinct_type", "DISTINCT_ON")) {
-            return Optional.of(Picks.Kind.LIMIT);
-        }
-        return Optional.of(Picks.Kind.RANK).filter(_ -> Ranks.arePickedBy(this));
-    }
-
-    /** Whether a join gives that side's rows even if they match nothing. */
-    boolean keepsUnmatched(int side) {
-        return Plans.text(node, "join_type").matches(side == 0 ? "LEFT|ANTI|SINGLE" : "RIGHT|RIGHT_ANTI");
-    }
-
-    /** Whether a join's condition only gives each row back what a correlated subquery made for it. */
-    boolean onlyCorrelates(JsonNode condition) {
-        return Plans.is(condition, "comparison", "COMPARE_NOT_DISTINCT_FROM")
-                && (type().equals("DELIM_JOIN")
-                        || Stream.of(child(0), child(1))
-                                .allMatch(side -> side.steps()
-                                        .anyMatch(step -> step.type().equals("DELIM_GET"))));
     }
 
     /** Which of a side's columns a join gives. Empty for all. */
@@ -134,7 +99,7 @@ record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence 
         // Any other condition sees both sides, even where the join gives only one.
         JsonNode pairs =
                 Json.MAPPER.createObjectNode().put("type", "CROSS_PRODUCT").set("children", node.path("children"));
-        return new Operator(pairs, this, tasks, evidence);
+        return new Operator(pairs, this);
     }
 
     /** A term, and the step whose columns it reads. */
@@ -143,24 +108,42 @@ record Operator(JsonNode node, @Nullable Operator parent, Tasks tasks, Evidence 
             return Plans.columns(term).map(column -> new Read(column, input));
         }
 
-        /** The columns that it is made of, at each step, as far down as they are followed. */
-        Stream<Read> lineage(Predicate<Read> followed) {
+        /** The columns that it is made of, at each step. */
+        Stream<Read> lineage() {
             Set<JsonNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             List<Read> columns = new ArrayList<>(columns().toList());
             for (int at = 0; at < columns.size(); at++) {
-                if (followed.test(columns.get(at))) {
-                    columns.get(at)
-                            .sources()
-                            .filter(source -> seen.add(source.term()))
-                            .flatMap(Read::columns)
-                            .forEach(columns::add);
-                }
+                columns.get(at)
+                        .sources()
+                        .filter(source -> seen.add(source.term()))
+                        .flatMap(Read::columns)
+                        .forEach(columns::add);
             }
             return columns.stream();
         }
 
-        Stream<Read> lineage() {
-            return lineage(_ -> true);
+        /** Where a column is first read or computed: more than one place after a UNION. Any other term is its own origin. */
+        Stream<Read> origins() {
+            List<Read> sources = Plans.is(term, "type", "BOUND_REF") ? sources().toList() : List.of();
+            return sources.isEmpty() ? Stream.of(this) : sources.stream().flatMap(Read::origins);
+        }
+
+        /** A column as it was computed, if that was in one place. */
+        JsonNode definition() {
+            List<Read> places = origins().toList();
+            return places.size() == 1 ? places.getFirst().term() : term;
+        }
+
+        /** The task's column that it is, if it reads a scan. Otherwise -1. */
+        int tableColumn() {
+            if (!input.isScan() || !Plans.is(term, "type", "BOUND_REF")) {
+                return -1;
+            }
+            return input.node
+                    .path("column_indexes")
+                    .path(input.node.path("projection_ids").path(index()).asInt(index()))
+                    .path("index")
+                    .asInt(-1);
         }
 
         /** The aggregate or window function that gives a column, if one does. */

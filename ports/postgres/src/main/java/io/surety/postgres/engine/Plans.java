@@ -4,10 +4,8 @@ import io.surety.postgres.wire.PgType;
 import io.surety.query.Json;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the JSON in which DuckDB shows a statement or its plan. */
 final class Plans {
@@ -48,25 +46,6 @@ final class Plans {
 
     static JsonNode constant(JsonNode value) {
         return Json.MAPPER.createObjectNode().put("type", "VALUE_CONSTANT").set("value", value);
-    }
-
-    /** A term for a time, of one of {@link Picks#TYPES}. */
-    static ObjectNode time(double second, JsonNode type) {
-        boolean isNumber = text(type, "id").matches("DOUBLE|BIGINT");
-        ObjectNode value = Json.MAPPER.createObjectNode().put("is_null", false);
-        value.putObject("type").put("id", isNumber ? "DOUBLE" : TIMESTAMPTZ);
-        ObjectNode constant = ((ObjectNode) constant(
-                        isNumber
-                                ? value.put("value", second)
-                                : value.put("value", TimeUnit.SECONDS.toMicros((long) second))))
-                .put("expression_class", "BOUND_CONSTANT");
-        return is(type, "id", typeOf(constant))
-                ? constant
-                : Json.MAPPER
-                        .createObjectNode()
-                        .put("expression_class", "BOUND_CAST")
-                        .set("child", constant)
-                        .set("return_type", type);
     }
 
     /** Those that a term reads. */

@@ -32,7 +32,9 @@ public final class Reading implements AutoCloseable {
 
     private final ResultSource source;
     private final Map<String, OptionalLong> withRows = new HashMap<>();
+    /** By task, the latest window_end at which a scan has found its first rows. */
     private final Map<String, Long> oldest = new HashMap<>();
+
     private final Map<String, Task> tasks = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
     private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
@@ -81,47 +83,43 @@ public final class Reading implements AutoCloseable {
                 .mapToLong(time -> Long.parseLong(time.group(1)));
     }
 
-    /** The window_end of the first rows that every scan with no start has read. */
-    OptionalLong oldestRead(String task) {
-        Long time = oldest.get(task);
-        return time == null ? OptionalLong.empty() : OptionalLong.of(time);
-    }
-
-    /** The newest window_end of any task that it reads. */
-    long newest() {
-        return tasks.values().stream()
-                .mapToLong(Task::newest)
-                .filter(last -> last != ResultSource.NONE)
-                .max()
-                .orElse(0);
+    /** The window_end of a task's newest result. */
+    OptionalLong newest(TaskTable table) {
+        long last = task(table).newest();
+        return last == ResultSource.NONE ? OptionalLong.empty() : OptionalLong.of(last);
     }
 
     /** Settles what every scan of a table reads. */
     void want(TaskTable table, List<Box> boxes) {
         long last = task(table).newest();
+        oldest.remove(table.name());
         slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
     }
 
-    /** Refuses a range that is no longer retained. For an unclear one that may not be, it returns the refusal. */
-    Optional<SqlFailure> doubt(TaskTable table, List<Box> boxes) {
+    boolean beganAtOldest(TaskTable table) {
+        return slices.getOrDefault(table.name(), List.of()).stream().anyMatch(slice -> slice.from() == Slice.OLDEST);
+    }
+
+    /** Refuses a start that is no longer retained, unless the scans have read from there. */
+    void requireStarts(TaskTable table, List<Box> boxes) {
         Task task = task(table);
-        // With no start, a range is of whatever is retained, so long as its end is.
-        long needed = boxes.stream()
-                .mapToLong(box -> box.from() == Slice.OLDEST ? box.until() : box.from())
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long needed =
+                boxes.stream().filter(Box::hasStart).mapToLong(Box::from).min().orElse(Long.MAX_VALUE);
+        if (needed < oldest.getOrDefault(table.name(), task.newest())) {
+            source.requireRetained(task, needed);
+        }
+    }
+
+    /** Says what a task has lost, if it has lost any results. */
+    Optional<String> loss(TaskTable table) {
         try {
-            // What was read may have expired since.
-            if (needed < oldestRead(table.name()).orElse(task.newest())) {
-                source.requireRetained(task, needed);
-            }
+            source.requireRetained(task(table), Box.LONG_AGO);
             return Optional.empty();
         } catch (SqlFailure failure) {
-            if (needed != Box.UNCLEAR.from() || failure.state() != SqlState.GONE) {
+            if (failure.state() != SqlState.GONE) {
                 throw failure;
             }
-            return Optional.of(SqlState.GONE.because(
-                    "add a start like window_end >= '...', with no cast or subquery, since " + failure.detail()));
+            return Optional.of("the oldest results of " + table.name() + " are no longer retained");
         }
     }
 

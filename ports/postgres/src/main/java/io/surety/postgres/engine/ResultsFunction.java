@@ -15,7 +15,10 @@ import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 
-/** The table function behind each task's view. DuckDB tells it the columns that are needed, but not the filters. */
+/**
+ * The table function behind each task's view. DuckDB tells it the columns that are needed, but not the filters. Its second
+ * argument only shows in plans, for {@link Operator#isRetained}.
+ */
 record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
         implements DuckDBTableFunction<TaskTable, Scan, Object> {
     static final String NAME = "pg_task_results";
@@ -24,6 +27,7 @@ record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
         try (var builder = DuckDBFunctions.tableFunction()) {
             builder.withName(NAME)
                     .withParameter(String.class)
+                    .withParameter(Boolean.class)
                     .withProjectionPushdown()
                     .withFunction(this)
                     .register(connection);

@@ -70,10 +70,7 @@ record Spelling(Syntax syntax, Operator step, Function<JsonNode, Doubles.Kind> k
 
     /** PostgreSQL rounds only a numeric to some places, and shows them all. It gives only a float an exponent. */
     private String textOf(JsonNode term, String value) {
-        JsonNode made = is(term, "type", "BOUND_REF")
-                ? new PlanFilters(step.inputOf(term))
-                        .definitionOf(term.path("index").asInt(0))
-                : term;
+        JsonNode made = new Operator.Read(term, step.inputOf(term)).definition();
         int places = Plans.valueOf(Plans.uncast(made.at("/children/1"))).asInt(0);
         if (hasNumerics(term)) {
             return "pg_enclosed('{', %s, '}')".formatted(each(value, "pg_item_text(" + NUMERIC_ITEM + ")"));

@@ -114,6 +114,12 @@ record GatewayResults(Gateway gateway) implements ResultSource {
                         return await(begun.next());
                     } catch (ResultsGoneException gone) {
                         close();
+                        if (slice.from() == Slice.OLDEST
+                                && gone.oldest() > slice.until()
+                                && slice.until() < task.newest()) {
+                            // It ends before what is retained.
+                            return new byte[0];
+                        }
                         if (slice.from() != Slice.OLDEST || gone.oldest() <= from || gone.oldest() > slice.until()) {
                             throw gone;
                         }

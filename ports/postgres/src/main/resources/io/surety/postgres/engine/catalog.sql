@@ -183,21 +183,3 @@ CREATE MACRO pg_item_text(x) AS
   coalesce(if(regexp_matches(x, '(?i)^(null)?$|[\s\v{},"\\]'), '"' || regexp_replace(x, '["\\]', '\\\&', 'g') || '"', x), 'NULL');
 CREATE MACRO pg_field_text(x) AS
   coalesce(if(regexp_matches(x, '^$|[\s\v(),"\\]'), '"' || regexp_replace(x, '["\\]', '\&\&', 'g') || '"', x), '');
-
--- For Picks.java and Trials.java. The lambda keeps a subquery from running twice.
-CREATE MACRO pg_seconds(given) AS CASE
-  WHEN typeof(given) IN ('DOUBLE', 'BIGINT') THEN try_cast(given AS double)
-  WHEN regexp_matches(typeof(given), '^(TIMESTAMP[ A-Z]*|DATE)$') THEN epoch(try_cast(given AS timestamptz)) END;
-CREATE MACRO pg_noted(kind, given) AS
-  list_filter([given], lambda pg_value: if(typeof(pg_value) = 'VARCHAR',
-    pg_note_text(kind || 'VARCHAR', pg_value::text), pg_note(kind || typeof(pg_value), pg_seconds(pg_value))) IS NOT false)[1];
-
--- For Compared.java and Frames.java.
-CREATE MACRO pg_compared(mark, given) AS CASE WHEN pg_note_compared(mark, pg_seconds(given)) THEN given ELSE given END;
-CREATE MACRO pg_key(hashed) AS (hashed >> 2)::bigint + 1;
-CREATE MACRO pg_latest(mark, hashed, given) AS CASE
-  WHEN pg_note_latest(mark, hashed, coalesce(pg_seconds(given), if(given IS NULL, NULL, hash(given)::double))) THEN given ELSE given END;
-CREATE MACRO pg_frame_time(given) AS coalesce(pg_seconds(given), 'infinity');
-CREATE MACRO pg_framed(at_edge, site, given) AS pg_note_frame(site, pg_frame_time(given), coalesce(at_edge, '-infinity'::double));
--- Only planned. Unlike pg_compared, it stays in the plan whatever the type.
-CREATE MACRO pg_numbered(mark, given) AS CASE WHEN pg_note_compared(mark, hash(given)::double) THEN given ELSE given END;
