@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.ProxySelector;
-import java.net.Socket;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -25,32 +24,33 @@ import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.io.entity.InputStreamEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.ssl.SSLContexts;
-import org.apache.hc.core5.util.Timeout;
-import org.jspecify.annotations.Nullable;
 
-/** Makes one webhook's requests, one at a time, on a connection that it keeps. */
+/**
+ * Makes one webhook's requests, one at a time. The status is the whole answer. Each request has its own connection, so no
+ * fault in one reply's body or length can touch the next.
+ */
 final class Poster implements AutoCloseable {
-    private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
-            .setConnectTimeout(10, TimeUnit.SECONDS)
-            .setValidateAfterInactivity(0, TimeUnit.SECONDS)
-            .build();
+    private static final ConnectionConfig CONNECTIONS =
+            ConnectionConfig.custom().setConnectTimeout(10, TimeUnit.SECONDS).build();
     private static final ManagedHttpClientConnectionFactory FACTORY = ManagedHttpClientConnectionFactory.builder()
             .incomingContentLengthStrategy(Poster::lengthOf)
             .build();
 
+    /** A body is read for this long, so that a sound receiver sees no reset. */
+    private static final long BODY_MS = 200;
+
     private final Receiver receiver;
     private final CloseableHttpClient http;
-    private @Nullable ManagedHttpClientConnection connection;
 
     Poster(Receiver receiver) throws Undelivered {
         this.receiver = receiver;
@@ -59,9 +59,10 @@ final class Poster implements AutoCloseable {
         this.http = HttpClients.custom()
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
                         .setDefaultConnectionConfig(CONNECTIONS)
-                        .setConnectionFactory(this::connect)
+                        .setConnectionFactory(FACTORY)
                         .setTlsSocketStrategy(new DefaultClientTlsStrategy(tls))
                         .build())
+                .setConnectionReuseStrategy((_, _, _) -> false)
                 .setProxySelector(ProxySelector.getDefault())
                 .setDefaultRequestConfig(RequestConfig.custom()
                         .setProtocolUpgradeEnabled(false)
@@ -89,13 +90,13 @@ final class Poster implements AutoCloseable {
         HttpPost request = new HttpPost(receiver.request().uri().toASCIIString());
         receiver.request().headers().map().forEach((name, values) -> request.setHeader(name, values.getFirst()));
         request.setHeader("Webhook-Id", id);
+        request.setHeader(HttpHeaders.CONNECTION, "close");
         request.setEntity(new InputStreamEntity(body, length, null));
         CompletableFuture<Boolean> late =
                 new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
         var _ = CompletableFuture.anyOf(late, dropped).thenRunAsync(request::cancel, Thread::startVirtualThread);
         try {
-            closeIfOutOfStep();
-            int status = http.execute(request, ClassicHttpResponse::getCode);
+            int status = statusOf(request);
             if (status / 100 != 2) {
                 throw new Undelivered("the receiver answered " + status
                         + (status / 100 == 3 ? ", and redirects are not followed" : ""));
@@ -126,31 +127,23 @@ final class Poster implements AutoCloseable {
         http.close(CloseMode.IMMEDIATE);
     }
 
-    private ManagedHttpClientConnection connect(@Nullable Socket socket) throws IOException {
-        connection = FACTORY.createConnection(socket);
-        return connection;
-    }
-
-    /** The rest of a body that was longer than its header said would hide the next reply. */
-    private void closeIfOutOfStep() {
-        if (connection != null && connection.isOpen()) {
-            try {
-                if (!connection.isDataAvailable(Timeout.ONE_MILLISECOND)) {
-                    return;
-                }
-            } catch (IOException _) {
-                // It is of no more use either way.
-            }
-            connection.close(CloseMode.IMMEDIATE);
+    private int statusOf(HttpPost request) throws IOException {
+        ClassicHttpResponse reply = http.executeOpen(null, request, null);
+        CompletableFuture.delayedExecutor(BODY_MS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                .execute(request::cancel);
+        try (reply) {
+            EntityUtils.consume(reply.getEntity());
+        } catch (IOException | IllegalStateException _) {
+            // The body may be cut short, malformed or endless.
         }
+        return reply.getCode();
     }
 
-    /** The status is the answer. A body is read only so that its connection can be used again. */
+    /** The library would hide the status of a reply whose length is ambiguous. */
     private static long lengthOf(HttpMessage reply) {
         try {
             return DefaultContentLengthStrategy.INSTANCE.determineLength(reply);
         } catch (HttpException _) {
-            reply.setHeader(HttpHeaders.CONNECTION, "close");
             return 0;
         }
     }

@@ -172,9 +172,12 @@ class SendersTest {
     @ValueSource(
             strings = {
                 "HTTP/1.0 200 OK\r\nContent-Length: 0",
-                "HTTP/1.1 204 No Content\r\nConnection: close\r\nContent-Length: 4"
+                "HTTP/1.1 204 No Content\r\nConnection: close\r\nContent-Length: 4",
+                "HTTP/1.1 200 OK\r\nContent-Length: 14",
+                "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked",
+                "HTTP/1.1 200 OK\r\nContent-Length: 0"
             })
-    void aReplyEndsWhereHttpSaysItDoes(String reply) throws Exception {
+    void eachDeliveryHasAConnectionOfItsOwn(String reply) throws Exception {
         try (ServerSocket plain = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             plain.setSoTimeout(60_000);
             declare("{url: 'http://127.0.0.1:" + plain.getLocalPort() + "/'}");
@@ -214,10 +217,39 @@ class SendersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Content-Length: 14\r\n\r\n{}",
+                "Transfer-Encoding: chunked\r\n\r\n5\r\nok",
+                "Transfer-Encoding: chunked\r\n\r\nok\r\n"
+            })
+    void aStatusCountsThoughItsBodyIsCutShort(String rest) throws Exception {
+        try (ServerSocket plain = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            declare("{url: 'http://127.0.0.1:" + plain.getLocalPort() + "/'}");
+            ScriptedNode node = run("C", 0, Cursor.before(0));
+            plain.setSoTimeout(60_000);
+            try (Socket only = plain.accept()) {
+                only.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + rest).getBytes(StandardCharsets.UTF_8));
+                only.shutdownOutput();
+                assertThat(node.awaitReport(_ -> true)).isEqualTo(after(0));
+            }
+        }
+    }
+
     @Test
-    void aReplyThatNeverEndsTimesOut() {
-        server.createContext("/hook", exchange -> exchange.sendResponseHeaders(200, 0));
+    void aReplyThatNeverComesTimesOut() {
+        server.createContext("/hook", _ -> {});
         assertThatThrownBy(() -> post(Duration.ofMillis(200))).hasMessageContaining("did not answer in");
+    }
+
+    @Test
+    void aRefusalCountsThoughItsBodyNeverEnds() {
+        server.createContext("/hook", exchange -> {
+            exchange.sendResponseHeaders(500, 0);
+            exchange.getResponseBody().flush();
+        });
+        assertThatThrownBy(() -> post(ENDLESS)).hasMessageContaining("answered 500");
     }
 
     @Test
