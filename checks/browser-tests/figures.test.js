@@ -162,6 +162,30 @@ test("on a phone every contract's state and record are on the first screen", asy
   await phone.close();
 });
 
+for (const [count, state] of [["with_gap", "with a gap"], ["with_doubts", "in doubt"]]) {
+  test(`on a phone a task that is not chosen still says that it is ${state}`, async () => {
+    await page.setViewportSize({ width: 360, height: 640 });
+    await rewrite("**/v1/status?", (text) => {
+      const status = JSON.parse(text);
+      status.tasks.find((task) => task.name === "homes").recent[count] = 1;
+      return JSON.stringify(status);
+    });
+    await page.goto(`${cluster.url}/#task=fleet`);
+    await rowOf("homes").locator("td:nth-child(2) .warn", { hasText: state }).waitFor();
+  });
+}
+
+test("a webhook that is behind comes first, and what one has missed stays on the page", async () => {
+  const webhooks = [
+    { name: "slow", task: "homes", state: "behind", lag_seconds: 95, missed: null },
+    { name: "back", task: "homes", state: "running", lag_seconds: 0, missed: { first: START, last: START + 3 } },
+  ];
+  await rewrite("**/v1/status?", (text) => JSON.stringify({ ...JSON.parse(text), webhooks }));
+  await page.goto(cluster.url);
+  await see("#problems", "Webhook slow is 95 s behind");
+  await see("#webhooks tr", /back.*running.*23:13:20 to .*23:13:23, which expired unsent/);
+});
+
 test("on a small laptop the contracts fit, and a hold's deadline is on the first screen", async () => {
   await page.setViewportSize({ width: 1024, height: 640 });
   const held = { first: START, last: START + 9, until: START + 900, partitions: [0], cause: "its readings are missing" };

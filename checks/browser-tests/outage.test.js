@@ -62,4 +62,6 @@ test("a banner counts the silent homes, while the others' rows go on", async (co
   await page.locator("#top", { hasText: "which may be withheld" }).waitFor();
   await page.goto(`${cluster.url}/#task=whole`);
   await page.locator("#top", { hasText: /These rows are \d+ s behind/ }).waitFor();
+  await page.locator("#history", { hasText: /These charts end at .*, \d+ s behind: the task waits for the backlog of held seconds/ }).waitFor();
+  assert.ok(await page.locator("#history .behind figure").count());
 });

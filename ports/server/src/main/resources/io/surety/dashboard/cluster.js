@@ -59,8 +59,5 @@ export function problems(status) {
     ...unreachable.map((node) => `${node.id} is unreachable`),
     ...status.reasons.map((reason) => `This node has not caught up: ${reason}`),
     ...status.missing_replicas,
-    ...(status.webhooks ?? [])
-      .filter((webhook) => webhook.state === "failing")
-      .map((webhook) => `Webhook ${webhook.name} is failing, ${webhook.lag_seconds} s behind: ${webhook.cause}`),
   ];
 }

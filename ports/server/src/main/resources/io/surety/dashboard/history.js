@@ -2,8 +2,8 @@
 
 import * as api from "./api.js";
 import { chart } from "./chart.js";
-import { note } from "./dom.js";
-import { seconds, timestamp } from "./format.js";
+import { html, note, toned } from "./dom.js";
+import { seconds, time, timestamp } from "./format.js";
 import { typeOf } from "./top.js";
 
 const SPAN_SECONDS = 300;
@@ -54,5 +54,8 @@ export async function drawHistory(task, cluster) {
   const kept = held.id === id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
   const from = (kept.at(-1)?.window_end ?? task.newest - SPAN_SECONDS) + 1;
   held = { id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
-  return charts(task, held.results);
+  const figures = charts(task, held.results);
+  if (task.lag_seconds <= 1) return figures;
+  const stopped = `These charts end at ${time(task.newest * 1000)}, ${task.lag_seconds} s behind: the task waits for ${task.waiting_for}.`;
+  return [note(toned("warn", stopped)), html("div", { class: "behind" }, ...figures)];
 }

@@ -12,6 +12,7 @@ import { askForToken, onSignIn, signedOut } from "./signin.js";
 import { holds, showStreams } from "./streams.js";
 import { showTasks } from "./tasks.js";
 import { drawTop } from "./top.js";
+import { showWebhooks, webhookProblems } from "./webhooks.js";
 
 const STATUS_PAUSE_MS = 1_000;
 const FRESH_FOR_MS = 2_500;
@@ -69,11 +70,12 @@ function showStatus() {
   const name = choice().get("task");
   chosen = name ? status.tasks.find((task) => task.name === name) : status.tasks[0];
   const unknown = name && !chosen && status.controller !== null ? [`There is no task ${name}.`] : [];
-  showProblems([...holds(status.streams), ...problems(status), ...unknown]);
+  showProblems([...holds(status.streams), ...problems(status), ...webhookProblems(status), ...unknown]);
   panels.forEach((follow) => follow());
   document.querySelectorAll(".task").forEach((section) => (section.hidden = !chosen));
   document.querySelectorAll(".chosen").forEach((title) => (title.textContent = chosen?.name ?? ""));
   showStreams(status.streams);
+  showWebhooks(status);
   if (status.controller === null) show("tasks", note("Unknown while there is no controller."));
   else showTasks(status, manifest, chosen);
 }

@@ -5,7 +5,7 @@ import { bound, seconds, withLocalTimes, words } from "./format.js";
 import { keptShare } from "./record.js";
 import { choosing } from "./session.js";
 
-const TONES = { kept: "good", degraded: "warn", recovered: "warn", delayed: "bad", failing: "bad" };
+const TONES = { kept: "good", degraded: "warn", recovered: "warn", with_a_gap: "warn", in_doubt: "warn", delayed: "bad", failing: "bad" };
 
 /** A task that runs need not be keeping its contract. */
 function stateOf({ state, recent }) {
@@ -13,7 +13,10 @@ function stateOf({ state, recent }) {
   if (recent.delayed > 0) return "delayed";
   // The node says "failing" itself while the newest result has failed.
   if (recent.failed > 0) return "recovered";
-  return recent.degraded > 0 ? "degraded" : "kept";
+  // A phone shows only the state of a task that is not chosen.
+  if (recent.with_gap > 0) return "with_a_gap";
+  if (recent.degraded > 0) return "degraded";
+  return recent.with_doubts > 0 ? "in_doubt" : "kept";
 }
 
 const quality = (rankError) => (rankError ? `rank error ${rankError}` : "exact");
