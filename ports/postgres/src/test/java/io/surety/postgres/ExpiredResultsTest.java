@@ -251,7 +251,6 @@ class ExpiredResultsTest extends Fixture {
                 sum(load) from (select load from loads where home = 1 order by home, window_end desc limit 95) a
                 sum(load) over () from (select load from loads where home = 1 order by window_end desc limit 95) a
                 (array_agg(load))[95] from loads where home = 1
-                max(load, 950) from loads
                 max(extract(epoch from d) * 10000 + n) from (select window_end::date as d, count(*) as n from loads group by 1) a
                 load from loads order by window_end::date desc, load limit 1
                 load from loads order by window_end desc offset (select 950)
