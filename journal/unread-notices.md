@@ -39,4 +39,6 @@ These were reasoned, and not built.
 | Make every new leader wait for `lateness` | Each failover would cost 5 s, and the trace shows that new leaders were not the cause. |
 | Let every notice last for `lateness` | A sender that is one second behind would then delay results. |
 
+The first version counted that wait as a hold. Results over complete seconds then got the cause `outage` after a pause, which `TrueLabelsTest` caught.
+
 A node that is stuck for longer than `lateness`, between a sender and a healthy leader, can still let a second close if no other node hears of it. Only declared progress rules that out.

@@ -136,9 +136,10 @@ class WebhookCursorTest {
     @Test
     void oneThatFailsHoldsNoResultsAndShowsWhatItHasMissed() {
         apply(HOOK, false);
-        apply(
-                ManifestCompiler.render(at(0, Gateway::manifest)).replace("\"retain\" : \"1h\"", "\"retain\" : \"5s\""),
-                false);
+        Manifest running = at(0, Gateway::manifest);
+        Manifest brief = ManifestCompiler.compile(
+                ManifestCompiler.render(running).replace("\"retain\" : \"1h\"", "\"retain\" : \"5s\""), running);
+        at(0, node -> Ticket.renewing(node::ticket, ticket -> node.apply(brief, false, true, ticket)));
         Webhooks.Duty duty = duties(2).getFirst();
         report(2, duty, duty.cursor().failing("the receiver answered 503"), false);
         homes.run(90);

@@ -30,6 +30,11 @@ public interface PartitionContext {
         return false;
     }
 
+    /** Whether this node has lately failed to read its messages, so that {@link #isHeldUp} may be false only for that. */
+    default boolean mayHaveUnreadNotice(long slide) {
+        return false;
+    }
+
     /** Under {@code outage} a slide stays open while an enrolled sender is behind it. */
     default SenderProgress senders() {
         return SenderProgress.NONE;

@@ -41,6 +41,7 @@ public final class AwaitedSlides {
     private final Clock clock;
     private final Map<Long, Long> untilMs = new ConcurrentHashMap<>();
     private final Map<Long, Long> expectedUntilMs = new ConcurrentHashMap<>();
+    private final Map<Long, Long> unreadUntilMs = new ConcurrentHashMap<>();
     private volatile long fullUntilMs = Long.MIN_VALUE;
 
     AwaitedSlides(Clock clock) {
@@ -53,7 +54,11 @@ public final class AwaitedSlides {
 
     /** A notice about a slide may be lying unread, so the lack of one shows nothing. */
     void noteUnread(long slide) {
-        add(untilMs, List.of(slide), UNREAD_LASTS_MS);
+        add(unreadUntilMs, List.of(slide), UNREAD_LASTS_MS);
+    }
+
+    boolean mayBeUnread(long slide) {
+        return unreadUntilMs.getOrDefault(slide, Long.MIN_VALUE) > clock.monotonicMs();
     }
 
     private void add(Map<Long, Long> endsMs, List<Long> slides, long forMs) {

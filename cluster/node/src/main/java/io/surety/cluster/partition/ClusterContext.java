@@ -147,11 +147,16 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public boolean isHeldUp(long slide) {
-        // A worker runs on while the main loop is stuck, and that is where notices arrive.
+        return awaited.contains(slide);
+    }
+
+    /** A worker runs on while the main loop is stuck, and that is where notices arrive. */
+    @Override
+    public boolean mayHaveUnreadNotice(long slide) {
         if (!links.peers().isListening()) {
             awaited.noteUnread(slide);
         }
-        return awaited.contains(slide);
+        return awaited.mayBeUnread(slide);
     }
 
     @Override

@@ -82,6 +82,11 @@ final class Warden {
         Outage outage = machine.timing().outage();
         long next = store.closedThrough() + 1;
         long due = machine.closableThrough(nowMs);
+        if (outage != null && due >= next && context.mayHaveUnreadNotice(next)) {
+            // Nothing is known to be missing, so this wait begins no hold.
+            context.holds(hold);
+            return;
+        }
         SilentHold silent = machine.early().present();
         if (silent != null) {
             earlyCloser.closeNext(List.of(), onCommit);
