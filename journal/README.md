@@ -17,12 +17,18 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [The CPU around the readings](around-the-readings.md)
 - [Judging rows that come in no order](scattered-rows.md)
 - [A batch with a few late rows](few-late-rows.md)
+- [The table decides the order](ranks.md)
 
 ### Outages
 
 - [Holding a second for its backlog](held-seconds.md)
 - [Keys that owe](keys-that-owe.md)
 - [A second waits for readings that are known to be held up](held-up-readings.md)
+- [No notice is no evidence while a node is not reading](unread-notices.md)
+- [Senders declare their progress](declared-progress.md)
+- [How each client knows its progress](clients-declare-progress.md)
+- [Replacing a tenth of the keys held results for 15 minutes](replaced-keys.md)
+- [A hold that ran out refused backlog that was 3 s old](a-hold-that-runs-out.md)
 - [Any open second may spill](any-second-spills.md)
 - [Answers in an outage](answers-in-an-outage.md)
 
@@ -33,6 +39,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Blocks sorted by value, and one column codec](block-format.md)
 - [A snapshot stands on blocks](snapshots-and-blocks.md)
 - [A stream that retains its readings](retained-readings.md)
+- [A lowered `retain` needs `give_up`](giving-up-history.md)
 - [Appending columns, with null held as zero](appended-columns.md)
 
 ### The main job's operators
@@ -87,6 +94,9 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Directory tokens in place of eras](directory-tokens.md)
 - [Restoring from copies of different ages](salvage.md)
 - [Removing nodes: collect, plan, apply](planned-removals.md)
+- [Labelling every doubt](labelling-doubts.md)
+- [An old directory waits for its cluster](upgrade-gate.md)
+- [Three limits that no rule removes](limits-that-stay.md)
 
 ### Load and memory
 
@@ -133,6 +143,13 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Devices in ticks and rounds](mqtt-rounds.md)
 - [The last devices to come back](latecomers.md)
 - [Text on a tick, and through a pipe](text-on-a-tick.md)
+- [One session for each client, and no seals](sessions-in-doubt.md)
+- [The Kafka sink wraps its converters, and traces nothing](sink-wraps-its-converters.md)
+- [The SQL port runs only what has been compared](sql-only-what-was-compared.md)
+- [The SQL port proves a start, or asks for one](sql-prove-a-start.md)
+- [Each webhook delivery has its own connection](webhook-one-connection-each.md)
+- [A load acts on what it knows](what-a-load-assumes.md)
+- [Counts of refusals go to a neighbour](refusals-on-two-disks.md)
 
 ## Measurements
 
@@ -615,7 +632,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [A clean start with a token took two of the map's places](clean-start-took-two-places.md)
 - [A clock's call was refused when it was repeated after going live](clock-call-after-going-live.md)
 - [As a hold ended, `coverage` forgot the silent homes](coverage-as-a-hold-ends.md)
-- [After a restore, a join goes on without its table's lost changes (open)](doubt-after-a-restore.md)
+- [After a restore, a join goes on without its table's lost changes](doubt-after-a-restore.md)
 - [The order of an operator's steps decided whether a loss was labelled](labels-in-every-order.md)
 - [`COUNT(*) / 60.` was truncated](number-with-a-trailing-point.md)
 - [An odd leader acknowledged batches that only it applied](odd-leader-after-an-upgrade.md)
