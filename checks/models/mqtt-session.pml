@@ -3,7 +3,8 @@
  * with or without DUP, give up a connection, take another token, publish before its CONNACK, and discard its session.
  * A node may take any time over a connection that its client has left.
  *
- * The promise: whenever the meter has a PUBREC, its pulse has counted exactly once, or is kept.
+ * The promise: whenever the meter has a PUBREC, its pulse has counted exactly once, or is kept. Before any setback,
+ * none is kept.
  *
  * Between two connections the cluster may have a setback: a stop of all nodes, a return to any earlier state of the
  * session, with or without the operator's word, or the loss of most of its replicas. A return also takes back readings,
@@ -87,7 +88,8 @@ end:
           :: MINE.guessed -> break /* There is no room to keep it. */
           fi
        fi;
-       assert(counted <= 1 || kept || MINE.guessed)
+       assert(counted <= 1 || kept || MINE.guessed);
+       assert(doubted > 0 || !MINE.guessed)
      }
   od
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,7 @@ class LatecomersTest {
     private final long[] awayUntilMs = new long[HOMES];
     private StreamRoute route;
     private long refused;
+    private long late;
     /** The first that the straggler misses. */
     private long slide;
 
@@ -140,6 +142,7 @@ class LatecomersTest {
 
         assertThat(sentThrough[STRAGGLER]).isGreaterThan(slide);
         assertThat(refused > 0).as("%d refused", refused).isEqualTo(!declared);
+        assertThat(late).isEqualTo(refused);
     }
 
     private void settle() {
@@ -189,6 +192,7 @@ class LatecomersTest {
                 .whenComplete((verdicts, failure) -> {
                     if (failure == null) {
                         refused += verdicts.refused();
+                        late += verdicts.count(Verdict.LATE);
                     } else {
                         live.simulation.schedule(50, () -> send(part));
                     }

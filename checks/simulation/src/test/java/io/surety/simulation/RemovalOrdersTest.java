@@ -136,6 +136,7 @@ class RemovalOrdersTest {
 
         assertThat(hasGap("wide")).isTrue();
         assertThat(hasGap("spared")).isFalse();
+        assertThat(inDoubt()).containsExactly("homes");
         assertThat(knowingOfALoss()).isEqualTo(shared);
     }
 
@@ -155,6 +156,9 @@ class RemovalOrdersTest {
 
     private void assertNothingIsLabelled() {
         assertThat(hasGap("wide")).isFalse();
+        assertThat(grid.results("of_wide", lostAt, grid.simulation.nowMs() / 1000))
+                .flatMap(Results::doubtsOf)
+                .isEmpty();
         assertThat(inDoubt()).isEmpty();
         assertThat(knowingOfALoss()).isEmpty();
     }

@@ -59,6 +59,9 @@ class SessionGroupsTest {
     private final List<Stamp> given = new ArrayList<>();
     private long connections;
 
+    /** Until a stop of all nodes, a removal or a restore, no message may be kept. */
+    private boolean mayDoubt;
+
     private Reply take(int node, int client, Step step) {
         return cluster.simulation()
                 .await(cluster.gateway(node).sessions().take(client % groups, List.of(step)))
@@ -76,7 +79,7 @@ class SessionGroupsTest {
             Bind bind = new Bind(
                     new Packet(1, 1, 42, true), new Wish(7, BitSet.valueOf(new long[] {1}), List.of(5), 0), false);
             Reply reply = take(node, client, new InSession(new Caller(connection, opened.turn(), 1), bind));
-            Stamped times = (Stamped) (reply instanceof Guessed guessed ? guessed.reply() : reply);
+            Stamped times = (Stamped) (mayDoubt && reply instanceof Guessed guessed ? guessed.reply() : reply);
             assertThat(opened.resumed()).isEqualTo(client < earlier);
             if (client < earlier) {
                 assertThat(times.stamps()).containsExactly(given.get(client));
@@ -100,6 +103,7 @@ class SessionGroupsTest {
             publishThrough(node);
         }
         restartAll();
+        mayDoubt = true;
         publishThrough(0);
         cluster.simulation().requireNoHalt();
     }
@@ -452,6 +456,7 @@ class SessionGroupsTest {
             cluster.machine(old).kill();
             cluster.simulation().runFor(5_000);
             cluster.simulation().await(cluster.gateway(3).removeNode(cluster.id(old)));
+            mayDoubt = true;
             publishThrough(3);
             cluster.simulation().runFor(20_000);
             assertThat(cluster.status(3).missingReplicas()).isEmpty();
@@ -472,6 +477,7 @@ class SessionGroupsTest {
         cluster = operator.restore(4);
         groups = 4;
         given.clear();
+        mayDoubt = true;
         publishThrough(0);
         publishThrough(3);
         cluster.simulation().requireNoHalt();

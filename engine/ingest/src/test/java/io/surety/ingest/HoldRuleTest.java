@@ -11,7 +11,6 @@ import io.surety.ingest.leader.Rolls;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.protocol.Outage;
 import io.surety.reference.ShortSeconds;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -187,11 +186,7 @@ class HoldRuleTest {
         if (stream.partitions.stream().anyMatch(partition -> partition.closedThrough() >= slide)) {
             return;
         }
-        // A partition counts its fleet as of its own hold if that is older than the asker's, which the model cannot.
-        PartitionMachine machine = stream.groups.stream()
-                .map(group -> (PartitionMachine) group.machine)
-                .min(Comparator.comparingLong(each -> each.holds().judgedSince(slide)))
-                .orElseThrow();
+        PartitionMachine machine = (PartitionMachine) stream.groups.getFirst().machine;
         Debts.Second second = new Rolls(stream, machine)
                 .debts(slide, slide, machine.holds().habits().rhythms(), stream.clockMs())
                 .second();

@@ -30,6 +30,7 @@ import org.apache.kafka.connect.transforms.TimestampConverter;
 import org.apache.kafka.connect.transforms.ValueToKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that go through Connect's own JsonConverter, and transforms. */
@@ -357,12 +358,15 @@ class ConversionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"load", "note"})
-    void norOneThatAnotherMakersTransformChangesAndRenames(String field) {
+    @CsvSource({"load, true", "load, false", "note, true", "note, false"})
+    void norOneThatAnotherMakersTransformChangesAndRenames(String field, String fillsNulls) {
         Worker scaling = withSchemas()
+                .set("value.converter." + Parsing.NULLS_SETTING, fillsNulls)
                 .thenOther(row -> Map.of("ts", 1, "dev", "a", "load", (Long) ((Struct) row).get(field) * 1000));
-        assertThat(saved(scaling, null, withDefaults("null", "7"))).hasSize(field.equals("load") ? 0 : 1);
-        assertThat(saved(scaling, null, withDefaults("7", "null"))).hasSize(field.equals("load") ? 1 : 0);
+        assertThat(saved(scaling, null, withDefaults("null", "7")))
+                .isEqualTo(field.equals("load") ? List.of() : List.of("a@1000=7000"));
+        assertThat(saved(scaling, null, withDefaults("7", "null")))
+                .isEqualTo(field.equals("load") ? List.of("a@1000=7000") : List.of());
         assertThat(saved(scaling, null, withDefaults("7", "7"))).containsExactly("a@1000=7000");
     }
 

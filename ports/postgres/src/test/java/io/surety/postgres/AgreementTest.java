@@ -18,11 +18,13 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that a real PostgreSQL answers gets the same answer here, or an error. */
 @Timeout(900)
@@ -44,12 +47,35 @@ class AgreementTest extends Fixture {
     /** Calls for each entry of the list. Raise it, or change the seed, to search further. */
     private static final int DRAWS = Integer.getInteger("agreement.draws", 12);
 
+    private static final Map<String, List<String>> VALUES = Map.ofEntries(
+            Map.entry("boolean", List.of("true", "false")),
+            Map.entry("integer", List.of("0", "1", "2", "3", "11", "-2")),
+            Map.entry("bigint", List.of("0", "1", "12", "-7")),
+            Map.entry("numeric", List.of("0", "2.5", "-0.5", "1.005", "17")),
+            Map.entry("double precision", List.of("0", "2.5", "-0.5", "0.3", "17")),
+            Map.entry("text", List.of("", "a", "b+", " ab,a\\b ", "%s", "hour", "week", "century", "Asia/Tokyo")),
+            Map.entry("date", List.of("2023-10-29", "2024-02-29", "2000-01-31")),
+            Map.entry("time without time zone", List.of("00:00:00", "23:10:05.25")),
+            Map.entry(
+                    "timestamp without time zone",
+                    List.of("2023-10-29 02:30:00", "2023-03-26 02:30:00", "2000-01-31 23:10:05.25")),
+            Map.entry(
+                    "timestamp with time zone",
+                    List.of(
+                            "2023-10-29 00:30:00Z",
+                            "2023-10-29 01:30:00Z",
+                            "2023-03-25 01:30:00Z",
+                            "2000-01-31 23:10:05.25Z")),
+            Map.entry("interval", List.of("1 day", "90 minutes", "-1 day 2 hours", "14 months 1.5 seconds")),
+            Map.entry("integer[]", List.of("{}", "{1,2,2}", "{3,NULL}")));
+
     private static @Nullable RealPostgres server;
     private Connection real;
     private final Random random = new Random(Long.getLong("agreement.seed", 1));
     private final Calls calls = new Calls(random);
     private final List<String> differences = new ArrayList<>();
     private int agreed;
+    private boolean drawsExtremes;
 
     @BeforeAll
     static void startServer(@TempDir Path dir) throws Exception {
@@ -131,8 +157,10 @@ class AgreementTest extends Fixture {
     }
 
     /** A float's -0 equals 0, and is 0 once it has been sorted or grouped by, as the manual says. */
-    private static String unsigned(String sql, Optional<List<String>> answer) {
-        return sql.contains(" by ") ? answer.toString().replaceAll("(?<=[ |,{])-0(?![.:\\d])", "0") : answer.toString();
+    private String unsigned(String sql, Optional<List<String>> answer) {
+        return drawsExtremes && sql.contains(" by ")
+                ? answer.toString().replaceAll("(?<=[ |,{])-0(?![.:\\d])", "0")
+                : answer.toString();
     }
 
     private void requireAgreement(int least) {
@@ -146,6 +174,7 @@ class AgreementTest extends Fixture {
 
     @Test
     void eachEntryOfTheList() {
+        drawsExtremes = true;
         Set<String> aggregates = namesOf("select proname from pg_proc where prokind = 'a'");
         Set<String> windows = namesOf("select proname from pg_proc where prokind = 'w'");
         for (Agreed.Entry entry : Agreed.LIST.entries()) {
@@ -242,6 +271,96 @@ class AgreementTest extends Fixture {
             compare("select " + term + " from loads where load % 1 < 0.012 order by load", List.of("2"), false);
         }
         requireAgreement(80);
+    }
+
+    private String valueOf(String type) {
+        return random.nextInt(12) == 0
+                ? "(null::" + type + ")"
+                : "('" + pick(Objects.requireNonNull(VALUES.get(type))) + "'::" + type + ")";
+    }
+
+    /** Of PostgreSQL's functions or operators, those that DuckDB or the port has a name for. Each is a name and then types. */
+    private List<List<String>> shared(String signatures) throws SQLException {
+        Set<String> names;
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+            names = Set.copyOf(answer(
+                            duck,
+                            "select function_name from duckdb_functions() union select unnest(['date_bin',"
+                                    + " 'quote_ident', 'array_lower', 'array_upper', '=', '<', '~*', '!~', '!~*'])",
+                            List.of())
+                    .orElseThrow());
+        }
+        return answer(real, signatures + " order by 1, 2", List.of()).orElseThrow().stream()
+                .map(line -> List.of(line.replaceAll("any(compatible)?array", "integer[]")
+                        .replaceAll("any(element|compatible|nonarray)|\"any\"", "integer")
+                        .split("\\||, ")))
+                .filter(words -> names.contains(words.getFirst())
+                        && words.size() > 1
+                        && VALUES.keySet().containsAll(words.subList(1, words.size())))
+                .toList();
+    }
+
+    private String argumentsOf(List<String> signature, String between) {
+        return signature.stream().skip(1).map(this::valueOf).collect(Collectors.joining(between));
+    }
+
+    /** These four draw from PostgreSQL's signatures, and so try what the list leaves out. */
+    @Test
+    void sharedFunctions() throws SQLException {
+        // With one argument, age depends on today's date.
+        for (List<String> function : shared("select proname, oidvectortypes(proargtypes) from pg_proc"
+                + " where prokind = 'f' and provolatile <> 'v' and proname !~ '^(pg_|has_|current_)'"
+                + " and (proname, pronargs) <> ('age', 1)")) {
+            for (int draw = 0; draw < DRAWS / 3; draw++) {
+                String call = "\"" + function.getFirst() + "\"(" + argumentsOf(function, ", ") + ")";
+                // The manual lists negative positions as a difference.
+                compare("select " + (call.startsWith("\"substr") ? call.replace("-2", "2") : call), List.of(), true);
+            }
+        }
+        requireAgreement(DRAWS / 3 * 1000 / 16);
+    }
+
+    @Test
+    void sharedOperators() throws SQLException {
+        for (List<String> operator :
+                shared("select oprname, oprleft::regtype || ', ' || oprright::regtype from pg_operator")) {
+            for (int draw = 0; draw < DRAWS / 3; draw++) {
+                compare("select " + argumentsOf(operator, " " + operator.getFirst() + " "), List.of(), true);
+            }
+        }
+        requireAgreement(DRAWS / 3 * 800 / 12);
+    }
+
+    @Test
+    void sharedAggregates() throws SQLException {
+        for (List<String> function :
+                shared("select proname, oidvectortypes(proargtypes) from pg_proc where prokind = 'a'")) {
+            String columns = function.size() == 2 ? "(x)" : "(x, y)";
+            for (int rows : List.of(1, 1, 2, 2, 3, 7)) {
+                String values = Stream.generate(() -> "(" + argumentsOf(function, ", ") + ")")
+                        .limit(rows)
+                        .collect(Collectors.joining(", "));
+                compare(
+                        "select " + function.getFirst() + columns + " from (values " + values + ") t" + columns,
+                        List.of(),
+                        true);
+            }
+        }
+        requireAgreement(300);
+    }
+
+    @Test
+    void casts() {
+        VALUES.forEach((from, values) -> values.forEach(value -> VALUES.keySet()
+                .forEach(to -> compare("select ('%s'::%s)::%s as v".formatted(value, from, to), List.of(), true))));
+        requireAgreement(120);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its column is named array", withExceptions = AssertionError.class)
+    void anArrayThatIsCastFromTextIsNamedAfterItsType() {
+        compare("select '{1,2}'::integer[], ('{1,2}'::integer[])::text", List.of(), false);
+        requireAgreement(1);
     }
 
     @Test

@@ -209,7 +209,8 @@ select array_to_string(array(select odd from loads where load in (0.01,1.01) ord
 select regexp_replace(name, '\d', ''), regexp_replace(name, '(\w+)''', '\1\\x', 'gi'), regexp_replace(name, 's', name), regexp_replace(name, 's', null) from loads where load=1.01
 select regexp_replace(max(name), 's', (select 'x')) from loads
 select count(*) from loads where (home, name) in ((1, 'it''s 1'), (2, 'x'))
-select name::char(4), window_end::char(10), cast(name as character(2)), name::character varying, name::character varying(20), 'r'::"char" from loads where load=1.01 -- or an error
+select name::char(4), window_end::char(10), cast(name as character(2)), 'r'::"char" from loads where load=1.01 -- or an error
+select name::character varying, name::character varying(20) from loads where load=1.01
 select name, count(*) from (select name::char(4) from loads) t group by 1 -- or an error
 select name::char(4), count(*) from loads group by name::char(4) order by name::char(4) -- or an error
 select seen::timestamp(1), seen::timestamp(2) without time zone from loads where load=1.01

@@ -149,6 +149,13 @@ class TableStampTest {
                 .containsExactly(1000L, 1000L, 2000L, 3000L, 3000L);
     }
 
+    /** Only the pipe's end shows that the line is whole, so it is sent after the others. */
+    @Test
+    void soIsALastLineWithNoEnd() throws Exception {
+        assertThat(pipedTimes(0, "home,feeder\n1,a\n2,a\n", "1,b\n3,", "b\n4,b"))
+                .containsExactly(1000L, 1000L, 2000L, 3000L, 3001L);
+    }
+
     @Test
     void soAreThoseWhoseTimeIsNow() throws Exception {
         TextOptions setToNow = new TextOptions(
