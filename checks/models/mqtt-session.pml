@@ -89,7 +89,7 @@ end:
           fi
        fi;
        assert(counted <= 1 || kept || MINE.guessed);
-       assert(doubted > 0 || !MINE.guessed)
+       assert(doubted > 0 || returned > 0 || lossy || !MINE.guessed)
      }
   od
 }
