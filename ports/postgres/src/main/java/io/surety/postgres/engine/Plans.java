@@ -112,11 +112,6 @@ final class Plans {
         };
     }
 
-    /** Whether it is the check that a subquery has one row. */
-    static boolean checksOneRow(JsonNode term) {
-        return is(term.at("/case_checks/0/then_expr"), "name", "error");
-    }
-
     /** Whether it is a CASE that picks nothing, but raises an error, as for a divisor of 0. */
     static boolean onlyFails(JsonNode term) {
         return is(uncast(term.at("/case_checks/0/then_expr")), "name", "error");

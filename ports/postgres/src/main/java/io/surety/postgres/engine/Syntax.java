@@ -130,35 +130,6 @@ final class Syntax {
                 : operand.path(PLACE).toString();
     }
 
-    /** The term that a name or a number stands for in an ORDER BY. Missing if a * hides it. */
-    static JsonNode selectedAs(JsonNode term, JsonNode query) {
-        JsonNode columns = query.path("select_list");
-        if (is(term, "class", "CONSTANT")) {
-            int number = Plans.valueOf(term).asInt(0);
-            boolean hidden =
-                    columns.valueStream().limit(Math.max(0, number)).anyMatch(column -> is(column, "class", "STAR"));
-            return columns.path(hidden ? -1 : number - 1);
-        } else if (term.path("column_names").size() != 1) {
-            return term;
-        }
-        String name = Names.ofColumn(term);
-        boolean joins = is(query.path("from_table"), "type", "JOIN");
-        boolean hidden = ownParts(columns)
-                .filter(star -> is(star, "class", "STAR"))
-                .anyMatch(star -> (joins && !is(star, "relation_name", ""))
-                        || star.path("columns").asBoolean(false)
-                        || star.path("replace_list").size()
-                                        + star.path("rename_list").size()
-                                > 0);
-        return columns.valueStream()
-                .filter(column -> name.equalsIgnoreCase(
-                        is(column, "alias", "") && column.has("column_names")
-                                ? Names.ofColumn(column)
-                                : Plans.text(column, "alias")))
-                .findFirst()
-                .orElse(hidden ? columns.path(-1) : term);
-    }
-
     static boolean isQuery(JsonNode node) {
         return node.has("modifiers");
     }
@@ -294,28 +265,6 @@ final class Syntax {
     /** Inner terms come before those that hold them, which is the order to replace them in. */
     List<JsonNode> terms() {
         return Plans.within(tree).filter(node -> node.has("class")).toList().reversed();
-    }
-
-    /** Inner ones first. A client's query is run as a subquery, and is not among them. */
-    List<JsonNode> subqueries() {
-        JsonNode clients = tree.at("/statements/0/node/from_table/subquery/node");
-        return Plans.within(clients).skip(1).filter(Syntax::isQuery).toList().reversed();
-    }
-
-    /** Puts a query that selects from another in that one's place. */
-    void selectFrom(JsonNode query, String columns) throws SQLException {
-        JsonNode made = sandbox.syntax("select " + columns + " from (select 0)").at("/statements/0/node");
-        made.withObject("/from_table/subquery/node").removeAll().setAll((ObjectNode) query);
-        ((ObjectNode) query).removeAll().setAll((ObjectNode) made);
-    }
-
-    /** Puts a query that selects from a table in that one's place, under its name. */
-    void selectFromTable(JsonNode table, String columns) throws SQLException {
-        ObjectNode made =
-                sandbox.syntax("from (select " + columns + " from t)").withObject("/statements/0/node/from_table");
-        made.put("alias", nameOfTable(table));
-        made.withObject("/subquery/node/from_table").removeAll().setAll((ObjectNode) table);
-        ((ObjectNode) table).removeAll().setAll(made);
     }
 
     List<JsonNode> tableFunctions() {
