@@ -148,7 +148,8 @@ record PlainForms(List<Operator> steps, Catalog catalog) {
             List<Read> sides = sidesOf(condition, join);
             if (pairsTimes(condition, join)) {
                 continue;
-            } else if (sides.stream().anyMatch(PlainForms::followsTime)) {
+            }
+            if (sides.stream().anyMatch(PlainForms::followsTime)) {
                 return "a join on time, but for an inner one on equal window_end,";
             } else if (joinsOnTime()
                     && !(is(join.node(), "join_type", "INNER") && sides.stream().allMatch(this::isKey))) {
