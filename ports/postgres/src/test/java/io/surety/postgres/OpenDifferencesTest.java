@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where DuckDB would answer otherwise, a query gets PostgreSQL's answer, or an error that says what to write. It needs no PostgreSQL. */
 class OpenDifferencesTest extends Fixture {
@@ -41,5 +43,14 @@ class OpenDifferencesTest extends Fixture {
     void namesASubstitute(String terms, String state, String substitute) {
         refused("select " + terms, state);
         assertThatThrownBy(() -> ask("select " + terms)).hasMessageContaining(substitute);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "DuckDB compares both as reals, and has no one-byte text",
+            withExceptions = AssertionError.class)
+    void aRealIsWidenedToMeetANumericAndAQuotedCharIsCut() throws SQLException {
+        assertThat(ask("select 0.1::real in (0.1), nullif(0.1::real, 0.1), 'ab'::\"char\""))
+                .containsExactly("f|0.1|a");
     }
 }

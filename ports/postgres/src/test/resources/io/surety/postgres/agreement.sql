@@ -410,6 +410,16 @@ select * from generate_series('2020-01-01 04:00:00 PM'::time + date '2020-01-01'
 select max(window_end) at time zone z from loads, (values ('CET')) v(z) group by z -- or an error
 select max(window_end) at time zone z from loads, (values ('Asia/Tokyo')) v(z) group by z
 select 9 union select '10' order by 1 -- or an error
+select (time '16:00', 1) = ('04:00:00 PM', 1) -- or an error
+select count(*) from loads where window_end::time > any('{"09:01:00 PM"}') -- or an error
+select count(*) from loads where load >= all('{1.0104}') -- or an error
+select count(*) filter (where (load, home) >= ('1.0104', 1)), count(*) filter (where (load, home) in (('1.0104', 1), ('2.01', 2))), count(*) filter (where ('1.0104', '1') = (load, home)) from loads
+select 'a'::pg_catalog.bpchar(3) -- or an error
+select regexp_replace('abc', 'b*', 'x', 'g') -- or an error
+select regexp_replace('a b', '\s*', '', 'g'), round(date_part('epoch', to_timestamp(150)) / 60), round(date_part('minute', to_timestamp(150)) / 4), date_part('second', to_timestamp(2.5))::int, date_part('milliseconds', to_timestamp(2.5001))
+select date_part('hour', window_end), date_part('minute', window_end)::int % 2, count(*), sum(date_part('second', window_end)) from loads where date_part('dow', window_end) in (5, 6) group by date_part('hour', window_end), 2 order by 1, 2
+select generate_series('2026-10-24 02:30:00', timestamptz '2026-10-26 02:30:00', interval '1 day') -- or an error
+select generate_series('2026-10-24 04:30:00', timestamptz '2026-10-26 02:30:00', interval '1 day'), generate_series('1', 3, '2')
 -- Days that are added into a change of the clocks.
 select timestamptz '2026-10-24 02:30:00' + interval '1 day', timestamptz '2026-10-26 02:30:00' - interval '1 day', timestamptz '2026-10-18 02:30:00' + '1 week', timestamptz '2026-09-25 02:30:00' + interval '1' month
 select t + n * interval '1 day', t + interval '0 days', t + interval '24 hours', date_add(t, interval '1 day') from (values (timestamptz '2026-10-24 02:30:00', 1), ('2026-10-25 02:30:00+02', 0)) v(t, n)

@@ -32,6 +32,8 @@ public final class Agreed {
     private final Map<String, String> advice = new HashMap<>();
 
     /**
+     * One name with its types.
+     *
      * @param places for each argument, its types or their families. The last is ... if the one before it can be repeated.
      * @param spelling how a query writes it, with %s for each argument. Empty if its name tells.
      */

@@ -37,8 +37,9 @@ final class Cases {
         Set<String> written = namesOf(all);
         Set<String> given = namesOf(mentions(syntax, GIVING));
         Set<String> tasks = written.stream().filter(columns::containsKey).collect(Collectors.toSet());
-        Set<String> fixed =
-                tasks.stream().flatMap(task -> columns.get(task).stream()).collect(Collectors.toSet());
+        Set<String> fixed = tasks.stream()
+                .flatMap(task -> columns.getOrDefault(task, List.of()).stream())
+                .collect(Collectors.toSet());
         boolean hasStar = syntax.terms().stream().anyMatch(term -> Plans.is(term, "class", "STAR"));
         Map<String, String> renamed = new HashMap<>();
         Stream.concat(written.stream(), fixed.stream())

@@ -57,29 +57,37 @@ final class Constants {
                         syntax.replace(argument, "it::double");
                     }
                 }
-            } else if (call.equals("generate_series/3")
-                    && Plans.valueOf(arguments.path(2)).stringValue("").matches(SPAN)) {
-                syntax.replace(arguments.path(2), "it::interval");
-                typeLike(arguments.path(0), arguments.path(1), OF_SERIES, syntax);
-                typeLike(arguments.path(1), arguments.path(0), OF_SERIES, syntax);
             } else if (call.startsWith("generate_series/")) {
-                for (JsonNode argument : arguments) {
-                    if (Plans.valueOf(argument).stringValue("").matches("-?\\d+")) {
-                        syntax.replace(argument, "it::bigint");
+                typeSeries(arguments, syntax);
+            } else {
+                List<JsonNode> rows = RowComparisons.rowsOf(term);
+                for (JsonNode row : rows) {
+                    for (int field = 0; field < row.path("children").size(); field++) {
+                        JsonNode other = rows.get(row.equals(rows.getFirst()) ? rows.size() - 1 : 0);
+                        typeLike(row.at("/children/" + field), other.at("/children/" + field), "a", syntax);
                     }
-                }
-            } else if (is(term.path("left"), "function_name", "row")
-                    && is(term.path("right"), "function_name", "row")
-                    && text(term, "type").contains("THAN")) {
-                for (int field = 0; field < term.at("/left/children").size(); field++) {
-                    typeLike(term.at("/right/children/" + field), term.at("/left/children/" + field), "a", syntax);
                 }
             }
         }
     }
 
+    private static void typeSeries(JsonNode arguments, Syntax syntax) throws SQLException {
+        for (JsonNode argument : arguments) {
+            if (Plans.valueOf(argument).stringValue("").matches("-?\\d+")) {
+                syntax.replace(argument, "it::bigint");
+            }
+        }
+        if (arguments.size() == 3) {
+            if (isQuoted(arguments.path(2))) {
+                syntax.replace(arguments.path(2), "it::interval");
+            }
+            typeLike(arguments.path(0), arguments.path(1), OF_SERIES, syntax);
+            typeLike(arguments.path(1), arguments.path(0), OF_SERIES, syntax);
+        }
+    }
+
     private static void typeLike(JsonNode term, JsonNode other, String sample, Syntax syntax) throws SQLException {
-        if (isQuoted(term) && !isQuoted(other)) {
+        if (isQuoted(term) && !isQuoted(other) && !other.at("/value/is_null").asBoolean(false)) {
             syntax.replace(term, "cast_to_type(it, " + sample + ")", List.of(other));
         }
     }
@@ -115,20 +123,24 @@ final class Constants {
                 .flatMap(call -> call.path("children").valueStream())
                 .map(side -> Plans.bare(side).path(Syntax.PLACE))
                 .collect(Collectors.toSet());
-        for (JsonNode term : syntax.terms()) {
-            JsonNode cast = casts.get(term.path(Syntax.PLACE));
-            if (cast == null || !isQuoted(term) || !term.path(Syntax.PLACE).canConvertToInt()) {
+        Set<JsonNode> withTypes = syntax.terms().stream()
+                .filter(term -> is(term, "class", "CAST"))
+                .map(cast -> cast.path("child").path(Syntax.PLACE))
+                .collect(Collectors.toSet());
+        for (JsonNode term : syntax.terms().reversed()) {
+            // For a decimal, this undoes typeLike.
+            JsonNode constant = is(term, "function_name", "cast_to_type") ? term.at("/children/0") : term;
+            JsonNode place = constant.path(Syntax.PLACE);
+            JsonNode cast = casts.get(place);
+            if (cast == null || !isQuoted(constant) || !place.canConvertToInt()) {
                 continue;
             }
-            String text = Plans.valueOf(term).stringValue("");
-            if (Plans.typeOf(cast).startsWith("TIME") && !asTime(text).equals(text)) {
-                syntax.replace(term, Literals.quote(asTime(text)));
-            } else if (Plans.typeOf(cast)
-                            .matches(
-                                    operands.contains(term.path(Syntax.PLACE))
-                                            ? "DECIMAL|HUGEINT|DOUBLE"
-                                            : "DECIMAL|HUGEINT")
-                    && cast.path(Syntax.PLACE).equals(term.path(Syntax.PLACE))) {
+            String text = Plans.valueOf(constant).stringValue("");
+            String type = Plans.typeOf(cast);
+            if (type.startsWith("TIME") && !asTime(text).equals(text)) {
+                syntax.replace(constant, Literals.quote(asTime(text)));
+            } else if ((type.matches("DECIMAL|HUGEINT") || (type.equals("DOUBLE") && operands.contains(place)))
+                    && !withTypes.contains(place)) {
                 // DuckDB would round it to the type of what it meets.
                 syntax.replace(term, Literals.numeric(text));
             }

@@ -57,7 +57,7 @@ final class Dialect {
             // In PostgreSQL such an alias names the column too.
             new Rule(
                     "((?:from|join|,) ?(?:generate_series|unnest) ?\\(" + ARGUMENTS
-                            + "\\) (?:as )?(\\w++))(?=$|\\)| (?:where|order|group|limit|left|cross|join|on)\\b|, pg_)",
+                            + "\\) (?:as )?(\\w++))(?=$|\\)| (?:where|order|group|limit|left|right|full|inner|cross|join|on)\\b|, pg_)",
                     "$1($2)"));
 
     private static final Pattern ARRAY_AS_TEXT =
@@ -72,7 +72,7 @@ final class Dialect {
 
     /** DuckDB has no type of text that is padded. */
     private static final Pattern PADDED = Pattern.compile(
-            "(?:::|\\bas) ?(?:national )?(?:n?char|character|bpchar)\\b(?! varying)(?:(?<!as [a-z]{4,9})|(?= ?[()\\[]))"
+            "\\bpg_catalog\\.(?:bp)?char ?\\(|(?:::|\\bas) ?(?:national )?(?:n?char|character|bpchar)\\b(?! varying)(?:(?<!as [a-z]{4,9})|(?= ?[()\\[]))"
                     + "|\\b(?:n?char|character|bpchar) ?(?:\\( ?\\d++ ?\\) ?)?'");
 
     private static final Pattern EXPONENT =
@@ -118,8 +118,7 @@ final class Dialect {
     /** Respells a call as far as the time that it takes. */
     private static String partOfTime(String opening, SqlText statement) {
         String part = statement.plain(opening.replaceFirst(".*\\( ?([\\w']+).*", "$1"));
-        // By the schema, Names tells the two apart.
-        String call = opening.startsWith("extract") ? "\"extract\"(" : "main.\"extract\"(";
+        String call = opening.startsWith("extract") ? "\"extract\"(" : "pg_date_part(";
         return switch (part.toLowerCase(Locale.ROOT)) {
             case "epoch", "julian" -> statement.spell(opening);
             case "second", "seconds", "sec", "s" -> call;

@@ -59,7 +59,8 @@ final class Doubles {
             return of(given, input);
         } else if (text(term, "name").matches("date_part|epoch")) {
             // The second is how DuckDB spells the first.
-            return syntax.hasAt(term, "extract") || syntax.hasAt(term, "main.date_part") ? Kind.NUMERIC : Kind.UNKNOWN;
+            boolean isExtract = syntax.hasAt(term, "extract") || syntax.hasAt(term, "main.date_part");
+            return isExtract ? Kind.NUMERIC : syntax.hasAt(term, "date_part") ? Kind.FLOAT : Kind.UNKNOWN;
         }
         String name = text(term, "name");
         // Of two numbers, there is only a numeric's logarithm.

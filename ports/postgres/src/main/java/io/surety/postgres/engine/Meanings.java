@@ -21,6 +21,8 @@ final class Meanings {
     private static final String SERIES_START =
             "cast_to_type(it, struct_extract(row(it, null::timestamptz), if(typeof(it) = 'DATE' and typeof(a) = 'DATE', 2, 1)))";
 
+    private static final String MILLISECONDS = "(?i)ms|msec.*|millisec.*";
+
     private Meanings() {}
 
     static void keepIn(Syntax syntax) throws SQLException {
@@ -115,10 +117,10 @@ final class Meanings {
                         + "', cast_to_type(pg_later(a::timestamptz, try_cast(b as interval)), it), it)";
             case "@>" -> "if(list_count(b) < len(b), a is null and null, it)";
             case "<@" -> "if(list_count(a) < len(a), b is null and null, it)";
+            case "pg_date_part" ->
+                Plans.valueOf(first).stringValue("").matches(MILLISECONDS) ? "microsecond(b) / 1000" : null;
             case "extract" ->
-                Plans.valueOf(first).stringValue("").matches("(?i)ms|msec.*|millisec.*")
-                        ? "microsecond(b) * 0.001"
-                        : null;
+                Plans.valueOf(first).stringValue("").matches(MILLISECONDS) ? "microsecond(b) * 0.001" : null;
             case "quantile_disc", "quantile_cont" -> {
                 // DuckDB turns the order round by negating the fraction, which does nothing to 0.
                 if (is(term.at("/order_bys/orders/0"), "type", "DESCENDING") && isZero(first)) {

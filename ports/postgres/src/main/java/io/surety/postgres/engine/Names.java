@@ -116,7 +116,7 @@ final class Names {
         return is(column, "alias", "") ? of(column) : text(column, "alias");
     }
 
-    /** Undoes the renaming by the parser and by {@link Dialect}, which puts some calls in the schema main. */
+    /** Undoes the renaming by the parser and by {@link Dialect}. */
     private static Optional<String> ofCall(JsonNode call) {
         String name = text(call, "function_name");
         boolean isSyntax = is(call, "schema", "main");
@@ -129,7 +129,7 @@ final class Names {
                 switch (name) {
                     case "count_star" -> "count";
                     case "date_part" -> isSyntax ? "extract" : name;
-                    case "extract" -> isSyntax ? "date_part" : name;
+                    case "pg_date_part" -> "date_part";
                     case "trim" -> "btrim";
                     case "quantile_cont", "quantile_disc" ->
                         call.at("/order_bys/orders").isEmpty() ? name : name.replace("quantile", "percentile");

@@ -300,7 +300,13 @@ final class Repairs {
             case "least INTERVAL INTERVAL" -> "if(b < a, b, coalesce(a, b))";
             case ">> INT4 INT4" -> "a >> (b & 31)";
             case ">> INT8 INT8" -> "a >> (b & 63)";
-            default -> Floats.repairOf(signatureOf(call));
+            // A part of a time is far from a float's range, and a check would hide the range of time that is asked for.
+            default ->
+                !mayOverflow
+                                && Plans.within(call)
+                                        .anyMatch(part -> text(part, "name").matches("date_part|epoch"))
+                        ? null
+                        : Floats.repairOf(signatureOf(call));
         };
     }
 

@@ -24,33 +24,29 @@ record RowComparisons(int width) {
             "COMPARE_IN", "in",
             "COMPARE_NOT_IN", "not in");
 
-    /** Leaves any other term alone. */
-    static void respell(JsonNode term, Syntax syntax) throws SQLException {
-        String sign = SIGNS.get(text(term, "type"));
-        if (sign == null) {
-            return;
-        }
+    /** Those that a term compares. None unless all are rows of one width. */
+    static List<JsonNode> rowsOf(JsonNode term) {
         List<JsonNode> rows = Stream.concat(
                         Stream.of("left", "right", "input", "lower", "upper")
                                 .filter(term::has)
                                 .map(term::path),
                         term.path("children").valueStream())
                 .toList();
-        int width = rows.getFirst().path("children").size();
-        if (width > 0
-                && rows.stream()
-                        .allMatch(row -> is(row, "function_name", "row")
-                                && row.path("children").size() == width)) {
-            List<JsonNode> fields = rows.stream()
-                    .flatMap(row -> row.path("children").valueStream())
-                    .toList();
-            for (int at = width; at < fields.size(); at++) {
-                if (sign.endsWith("in") && Plans.typeOfConstant(fields.get(at)).equals("VARCHAR")) {
-                    // Quoted text takes the type of what it is compared with, which in a row it would not.
-                    syntax.replace(fields.get(at), "cast_to_type(it, a)", List.of(fields.get(at % width)));
-                }
-            }
-            syntax.replace(term, new RowComparisons(width).template(sign, fields), fields);
+        boolean areAlike = rows.stream()
+                .allMatch(row -> is(row, "function_name", "row")
+                        && row.path("children").size()
+                                == rows.getFirst().path("children").size());
+        return text(term, "type").startsWith("COMPARE_") && areAlike ? rows : List.of();
+    }
+
+    /** Leaves any other term alone. */
+    static void respell(JsonNode term, Syntax syntax) throws SQLException {
+        String sign = SIGNS.get(text(term, "type"));
+        List<JsonNode> rows = rowsOf(term);
+        List<JsonNode> fields =
+                rows.stream().flatMap(row -> row.path("children").valueStream()).toList();
+        if (sign != null && !fields.isEmpty()) {
+            syntax.replace(term, new RowComparisons(fields.size() / rows.size()).template(sign, fields), fields);
         }
     }
 

@@ -125,9 +125,15 @@ final class Signatures {
                 || step.above()
                         .limit(1)
                         .anyMatch(outer -> outer.type().matches("UNION|EXCEPT|INTERSECT|RECURSIVE_CTE"));
-        if (joinsRows && caller.isEmpty() && to.equals("text") && !from.matches("text|null|json") && isAdded(cast)) {
-            // PostgreSQL reads a quoted constant as what it meets, where DuckDB may make text of both.
-            throw SqlState.NOT_SUPPORTED.because("text meets " + from + ": cast one of them to the other's type");
+        // PostgreSQL reads a quoted constant as what it meets. DuckDB may make text of both, or read it unchecked.
+        boolean makesText = joinsRows && caller.isEmpty() && to.equals("text") && !from.matches("text|null|json");
+        boolean readsText = caller.equals("=")
+                && from.equals("text")
+                && is(given, "type", "BOUND_REF")
+                && to.matches("numeric|date|time.*|interval");
+        if ((makesText || readsText) && isAdded(cast)) {
+            throw SqlState.NOT_SUPPORTED.because(
+                    "text meets " + (makesText ? from : to) + ": cast one of them to the other's type");
         } else if (!isInMacro(cast) && !from.equals(to) && !from.equals("other") && !to.equals("other")) {
             Agreed.LIST.require("cast", List.of(from, to));
         }

@@ -106,6 +106,10 @@ enum Texts {
                 case "regexp_full_match/2", "~*/2", "!~*/2" -> PATTERN.require(arguments.path(1), syntax);
                 case "regexp_replace/3", "regexp_replace/4" -> {
                     requireGroups(textOf(arguments.path(1)), textOf(arguments.path(2)));
+                    if (textOf(arguments.path(3)).contains("g")
+                            && !textOf(arguments.path(2)).isEmpty()) {
+                        requireWidth(textOf(arguments.path(1)));
+                    }
                     MATCH.require(arguments.path(1), syntax);
                 }
                 case "regexp_split_to_array/2", "regexp_split_to_table/2" -> {
@@ -135,10 +139,10 @@ enum Texts {
         }
     }
 
-    /** DuckDB would split at an empty match beside another. */
+    /** The two differ on whether an empty match beside another counts. */
     private static void requireWidth(String pattern) {
-        if (!pattern.isEmpty() && OPTIONAL.matcher(pattern).matches()) {
-            throw SqlState.NOT_SUPPORTED.because("a separator must match at least one character: use + for *");
+        if (!pattern.matches("[$^]?") && OPTIONAL.matcher(pattern).matches()) {
+            throw SqlState.NOT_SUPPORTED.because("here a pattern must match at least one character: use + for *");
         }
     }
 

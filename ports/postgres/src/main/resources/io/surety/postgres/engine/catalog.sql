@@ -138,6 +138,7 @@ CREATE MACRO "!~~*"(given, pattern) AS NOT given ILIKE pattern;
 
 -- For Dialect.java. Parts of a time are decimals, so that dividing one keeps the fraction. With no part named, it is the seconds.
 CREATE MACRO "extract"(part, moment) AS date_part(part, moment)::decimal(18), (moment) AS microsecond(moment) * 0.000001;
+CREATE MACRO pg_date_part(part, moment) AS pg_float("extract"(part, moment)), (moment) AS pg_float("extract"(moment));
 
 -- For Repairs.java. DuckDB works these out on the local calendar, in which an hour may come twice or not at all.
 CREATE MACRO pg_elapsed(later, earlier) AS make_timestamp(epoch_us(later)) - make_timestamp(epoch_us(earlier));
