@@ -110,7 +110,8 @@ final class Calls {
         }
 
         String overGroups() {
-            String call = with(columns());
+            // Where terms cancel, what is left of them depends on the order of a float's sums.
+            String call = types.contains("factor") ? "round(" + with(columns()) + "::numeric, 8)" : with(columns());
             boolean takesOrder = entry.name().matches("any_value|.*_agg");
             return "select k, " + (takesOrder ? call.replaceFirst("\\)$", " order by n)") : call) + rows()
                     + " group by k order by k";

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where DuckDB would answer otherwise, a query gets PostgreSQL's answer, or an error that says what to write. It needs no PostgreSQL. */
 class OpenDifferencesTest extends Fixture {
@@ -37,20 +35,16 @@ class OpenDifferencesTest extends Fixture {
             round(share::real) from loads @ 0A000 @ float8
             9 union select '10' @ 0A000 @ cast one
             exp(1000.0) < exp(1001.0) @ 22000 @ least()
+            exp(-1000.0) > 0 @ 22000 @ greatest()
+            0.1 ^ 2 = 0.01 @ 0A000 @ round()
+            0.1::real in (0.1) @ 0A000 @ float8
+            nullif(0.1::real, 0.1) @ 0A000 @ float8
+            'ab'::"char" @ 0A000 @ rpad(
             time '12:30:00 AM' @ 22000 @ 16:30:00
             ('04:00:0' || home || ' PM')::time from loads @ 22000 @ 16:30:00
             """)
     void namesASubstitute(String terms, String state, String substitute) {
         refused("select " + terms, state);
         assertThatThrownBy(() -> ask("select " + terms)).hasMessageContaining(substitute);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "DuckDB compares both as reals, and has no one-byte text",
-            withExceptions = AssertionError.class)
-    void aRealIsWidenedToMeetANumericAndAQuotedCharIsCut() throws SQLException {
-        assertThat(ask("select 0.1::real in (0.1), nullif(0.1::real, 0.1), 'ab'::\"char\""))
-                .containsExactly("f|0.1|a");
     }
 }

@@ -38,7 +38,7 @@ class RepairsTest extends Fixture {
     @Test
     void aFloatsErrorShowsNothingOfJava() {
         assertThatThrownBy(() -> ask("select exp(-share * 2000) from loads"))
-                .hasMessageEndingWith("ERROR: value out of range: underflow");
+                .hasMessageEndingWith("ERROR: underflow below 1e-308: bound an exponent with greatest()");
     }
 
     @ParameterizedTest

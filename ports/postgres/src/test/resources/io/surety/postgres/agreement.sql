@@ -298,11 +298,11 @@ select generate_series(home, home + 2, 2) from loads group by home order by 1
 select sum(g) from (select min(home) a, max(home) b from loads) r, generate_series(a, b, 1) s(g)
 select sum(g) from loads a, generate_series((select min(home) from loads b where b.odd = a.odd), home, 2) s(g)
 -- Doubles that are numerics to PostgreSQL, and casts that make floats of them.
-select sum(exp(-load * 100)) < 99, sum(power(0.5, load * 400)) < 99, sum(power(0.001, home * 20)) from loads
-select sum(load * exp(-extract(epoch from (to_timestamp(1800000099) - window_end)) * 10)) from loads
-select sum(w * w), sum(w / 1e300) < 1 from (select exp(-load * 70) as w from loads) t
+select sum(exp(-load * 100)) < 99, sum(power(0.5, load * 400)) < 99, sum(power(0.001, home * 20)) from loads -- or an error
+select sum(load * exp(-extract(epoch from (to_timestamp(1800000099) - window_end)) * 10)) from loads -- or an error
+select sum(w * w), sum(w / 1e300) < 1 from (select exp(-load * 70) as w from loads) t -- or an error
 select sum(1 / (1 + exp(load * 100))) from loads -- or an error
-select sum(exp(-m * 100)) from (select avg(load) as m from loads group by home) t
+select sum(exp(-m * 100)) from (select avg(load) as m from loads group by home) t -- or an error
 select length(v || ' W') from (select round(avg(home) * 2, 1)::float8 v from loads) a
 select length(round(avg(home) * 2, 1)::float8 || ' W'), length(cast(round(avg(home) * 2, 1) as double precision)::text) from loads
 select (extract(epoch from window_end) * 1000000)::text like '1800000010000000%' from loads where load = 1.01
@@ -324,7 +324,7 @@ select substring('hello' from '2'), substring('h2o', '2'), substring('ab', 2), s
 select *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3
 select array_to_string(array[1e15::numeric(20) / 1.0], '') like '1000%', array[1e17::numeric(20) / 1.0]::text like '{1000%', array[1e17::float8]::text like '%e%', (1 / 100000.0)::text like '0.0000%'
 select array_to_string(array_agg(share * 1e20), ',') like '%e%', array_agg(share * 1e20)::text like '%e%' from loads
-select sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1, sign(1 / 2.0) / 2, sign(share) / 2 from loads where load = 1.01
+select sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1, sign(1 / 2.0) / 2, sign(share) / 2 from loads where load = 1.01 -- or an error
 select array[1] || null::int[], null::int[] || array[2], null::int[] || null::int[]
 select interval '1 hour' / 2, interval '1 day' / 3, interval '1 month' / 4, interval '1 hour' / 2.5, interval '7 s' / 2::bigint, interval '1 hour' / 2 / 2
 select (max(window_end) - min(window_end)) / count(*), min(window_end) + (max(window_end) - min(window_end)) / 2 from loads
@@ -433,6 +433,8 @@ select count(*) over (order by window_end range interval '1 day' preceding), avg
 select lag(home, 1, 0.5) over (order by load) from loads order by load limit 1 -- or an error
 select sum(1 / (1 + exp(least(load * 100, 700)))) from loads
 select load - '0.01' = 1, home + '1', '3' / home, greatest(seen - window_end, interval '0'), least(interval '25 hours', '1 day') from loads where load = 1.01
+select sum(load * exp(greatest(-load * 100, -500))), max(power(load - 5, 2)), max(sqrt(load * load / 3)), count(*) filter (where power(load, 2) > 4.5), round(0.1 ^ 2, 9) = 0.01, sign(1 / 2.0) / 2, 'r'::"char" = 'r' from loads
+select floor(power(load / 2, 2)) * 2, count(*) from loads group by floor(power(load / 2, 2)) order by floor(power(load / 2, 2)) * 2
 -- Exponents, and the ends of a float's range.
 select 1e-1 + 2e-1 = 3e-1, 1.5e3 / 7, round(2.5e0), 1E+2::text, -1e2, max(load) * 1e15, .5e1, max(share) * 1e-1 from loads
 select 1e-50 + 2e-50 = 3e-50 -- or an error

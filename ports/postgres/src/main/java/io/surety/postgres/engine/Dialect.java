@@ -75,6 +75,9 @@ final class Dialect {
             "\\bpg_catalog\\.(?:bp)?char ?\\(|(?:::|\\bas) ?(?:national )?(?:n?char|character|bpchar)\\b(?! varying)(?:(?<!as [a-z]{4,9})|(?= ?[()\\[]))"
                     + "|\\b(?:n?char|character|bpchar) ?(?:\\( ?\\d++ ?\\) ?)?'");
 
+    private static final Pattern QUOTED_TYPE =
+            Pattern.compile("('\\d+')?(?: ?::| as(?= [\\w.]*+\"\\d+\" ?[()])) ?(?:pg_catalog\\.)?(\"\\d+\")");
+
     private static final Pattern EXPONENT =
             Pattern.compile("(?<![\\w$.])(?:\\d++\\.?+\\d*+|\\.\\d++)e[-+]?\\d{1,9}+(?!\\w)");
 
@@ -89,7 +92,7 @@ final class Dialect {
         if (code.contains("similar to")) {
             throw SqlState.NOT_SUPPORTED.because("SIMILAR TO is not supported: use LIKE or ~");
         }
-        if (PADDED.matcher(code).find()) {
+        if (PADDED.matcher(code).find() || hasQuotedChar(statement)) {
             throw SqlState.NOT_SUPPORTED.because(
                     "char(n) is not supported: use text, and rpad(..., n, ' ') to pad or cut it");
         }
@@ -100,6 +103,16 @@ final class Dialect {
             code = rule.pattern.matcher(code).replaceAll(rule.replacement);
         }
         return statement.spell(code);
+    }
+
+    /** Catalog queries cast single letters to "char", which changes nothing. */
+    private static boolean hasQuotedChar(SqlText statement) {
+        return QUOTED_TYPE.matcher(statement.code()).results().anyMatch(cast -> {
+            String type = statement.plain(cast.group(2));
+            boolean isLetter =
+                    cast.group(1) != null && statement.plain(cast.group(1)).length() <= 1;
+            return type.equals("bpchar") || (type.equals("char") && !isLetter);
+        });
     }
 
     /** DuckDB's would be a float. Past 18 digits, its products have room to grow. */

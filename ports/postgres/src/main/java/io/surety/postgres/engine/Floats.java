@@ -60,13 +60,6 @@ enum Floats {
                     .withDoubleFunction(number -> number)
                     .register(connection);
         }
-        try (var builder = DuckDBFunctions.scalarFunction()) {
-            builder.withName("pg_finite")
-                    .withParameter(Double.class)
-                    .withReturnType(Double.class)
-                    .withDoubleFunction(Floats::finite)
-                    .register(connection);
-        }
         Texts.register(connection);
         DuckDBDriver.clearFunctionsRegistry();
     }
@@ -84,15 +77,7 @@ enum Floats {
         return single ? Cells.floatText(number.floatValue()) : Cells.floatText(number);
     }
 
-    /** A numeric has a far wider range than the double that DuckDB makes of it, and no -0. */
-    private static double finite(double numeric) {
-        if (!Double.isFinite(numeric)) {
-            throw new ArithmeticException("a numeric must stay real and below 1e308: bound an exponent with least()");
-        }
-        return numeric + 0.0;
-    }
-
-    /** The template that replaces a call of floats with this name and these types. */
+    /** The template that replaces a call of doubles with this name and these types. */
     static @Nullable String repairOf(String call) {
         return Stream.of(values())
                 .filter(operation -> call.matches(operation.signature))
@@ -131,9 +116,9 @@ enum Floats {
         } else if (Double.isNaN(result)) {
             throw new ArithmeticException("a negative number has only whole powers");
         } else if (Double.isInfinite(result)) {
-            throw new ArithmeticException("value out of range: overflow");
+            throw new ArithmeticException("overflow past 1e308: bound an exponent with least()");
         } else if (result == 0 && !isZero(a, b)) {
-            throw new ArithmeticException("value out of range: underflow");
+            throw new ArithmeticException("underflow below 1e-308: bound an exponent with greatest()");
         }
         return result;
     }

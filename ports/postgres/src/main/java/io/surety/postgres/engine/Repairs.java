@@ -310,12 +310,12 @@ final class Repairs {
         };
     }
 
-    /** Keeps a double that stands for a numeric from the values that no numeric has: infinity, NaN and -0. */
+    /** Keeps a double that stands for a numeric within its range, and from -0, which no numeric is. */
     private static @Nullable String repairOfNumeric(JsonNode call, boolean mayOverflow) {
         String name = text(call, "name");
-        if (mayOverflow && name.matches("exp|pow|power|[-+*^]|//")) {
-            // DuckDB reorders conditions unless it knows that one can fail, as a subscript can.
-            return "pg_finite([it][1])";
+        String checked = mayOverflow ? Floats.repairOf(signatureOf(call)) : null;
+        if (checked != null) {
+            return checked + " + 0";
         }
         JsonNode factor = Plans.valueOf(Plans.bare(call.at("/children/1")));
         boolean keepsSign = switch (name) {

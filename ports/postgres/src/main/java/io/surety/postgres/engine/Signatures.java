@@ -57,7 +57,10 @@ final class Signatures {
                     arguments.stream()
                             .map(argument -> typeOf(asWritten(argument), step))
                             .toList());
-            if (isNarrowed(term.path("default_expr"))) {
+            if (isEqualityOfRounded(term, arguments, step)) {
+                throw SqlState.NOT_SUPPORTED.because(
+                        "a numeric's power, root or logarithm has no exact value: round() it to compare it");
+            } else if (isNarrowed(term.path("default_expr"))) {
                 throw SqlState.NOT_SUPPORTED.because(
                         name + "() would cut its default: cast its value to a type that holds both");
             } else if (name.matches("[-+*%]") && isRough(arguments, step.inputOf(term))) {
@@ -105,6 +108,14 @@ final class Signatures {
                 && arguments.stream().noneMatch(side -> doubles.of(side, input) == Doubles.Kind.FLOAT);
     }
 
+    /** Such a call gives a double here, which may differ from PostgreSQL's numeric in its last digit. */
+    private boolean isEqualityOfRounded(JsonNode term, List<JsonNode> sides, Operator step) {
+        return text(term, "type").matches("COMPARE_((NOT)?EQUAL|(NOT_)?IN)")
+                && sides.stream()
+                        .anyMatch(side -> text(side, "name").matches("\\^|pow|power|sqrt|exp|ln|log(10)?")
+                                && typeOf(side, step).equals("numeric"));
+    }
+
     private void requireCast(JsonNode cast, String caller, Operator step) {
         JsonNode given = cast.path("child");
         String from = typeOf(given, step);
@@ -131,7 +142,10 @@ final class Signatures {
                 && from.equals("text")
                 && is(given, "type", "BOUND_REF")
                 && to.matches("numeric|date|time.*|interval");
-        if ((makesText || readsText) && isAdded(cast)) {
+        if (caller.equals("=") && from.equals("numeric") && to.equals("float4") && !syntax.hasCast(cast)) {
+            // CommonTypes has widened the plain comparisons.
+            throw SqlState.NOT_SUPPORTED.because("a real meets a numeric: cast the real to float8");
+        } else if ((makesText || readsText) && isAdded(cast)) {
             throw SqlState.NOT_SUPPORTED.because(
                     "text meets " + (makesText ? from : to) + ": cast one of them to the other's type");
         } else if (!isInMacro(cast) && !from.equals(to) && !from.equals("other") && !to.equals("other")) {
