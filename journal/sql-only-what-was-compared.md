@@ -43,4 +43,4 @@ Types were not enough. Three other things decide an answer, and each got one rul
 
 **Costs.** `1e9` is a decimal, so a product past 38 digits is an error where it was a float. `1 / (1 + exp(x))` fails once `exp` passes 1e308, and so does a weight of decay below 1e-308, which was 0. Refusing every power of a numeric would refuse most statistics, so only `=` on one is refused.
 
-**Still different.** These follow from doubles, and the manual names them. Sorting or grouping drops the sign of a float's `-0`. A numeric's power or root has a double's 16 digits. A column that is only a typed parameter, or a cast of an array's text, has another name. A comparison is only a sample, so a new find should remove an entry.
+**Still different.** These follow from doubles, and the manual names them. Sorting or grouping drops the sign of a float's `-0`. A numeric's power or root has a double's 16 digits. A column that is only a typed parameter has another name. A comparison is only a sample, so a new find should remove an entry.

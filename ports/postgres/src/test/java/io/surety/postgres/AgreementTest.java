@@ -34,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that a real PostgreSQL answers gets the same answer here, or an error. */
 @Timeout(900)
@@ -357,7 +356,6 @@ class AgreementTest extends Fixture {
     }
 
     @Test
-    @ExpectedToFail(value = "its column is named array", withExceptions = AssertionError.class)
     void anArrayThatIsCastFromTextIsNamedAfterItsType() {
         compare("select '{1,2}'::integer[], ('{1,2}'::integer[])::text", List.of(), false);
         requireAgreement(1);

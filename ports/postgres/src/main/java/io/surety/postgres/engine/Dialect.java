@@ -60,8 +60,9 @@ final class Dialect {
                             + "\\) (?:as )?(\\w++))(?=$|\\)| (?:where|order|group|limit|left|right|full|inner|cross|join|on)\\b|, pg_)",
                     "$1($2)"));
 
-    private static final Pattern ARRAY_AS_TEXT =
-            Pattern.compile("(?<=\\b(?:any|all) ?\\( ?)'\\d+'(?= ?\\))|'\\d+'(?=:: ?\\w+\\[\\])");
+    private static final Pattern ARRAY_AS_TEXT = Pattern.compile("(?<=\\b(?:any|all) ?\\( ?)'\\d+'(?= ?\\))");
+
+    private static final Pattern ARRAY_TO_CAST = Pattern.compile("'\\d+'(?=:: ?\\w+\\[\\])");
 
     private static final Pattern PART_OF_TIME =
             Pattern.compile("\\bextract ?\\( ?[\\w']+ from\\b|\\bdate_part ?\\( ?'\\d+' ?,");
@@ -84,7 +85,11 @@ final class Dialect {
     private Dialect() {}
 
     static String translate(SqlText given) {
-        SqlText withArrays = given.replace(ARRAY_AS_TEXT, text -> Literals.array(given.plain(text)));
+        SqlText withLists = given.replace(ARRAY_AS_TEXT, text -> Literals.array(given.plain(text)));
+        // Without its keyword, an array leaves the naming to its cast.
+        SqlText withArrays = withLists.replace(
+                ARRAY_TO_CAST,
+                text -> "(" + Literals.array(withLists.plain(text)).substring("ARRAY".length()) + ")");
         SqlText statement = withArrays
                 .replace(PART_OF_TIME, opening -> partOfTime(opening, withArrays))
                 .replace(EXPONENT, Dialect::asDecimal);

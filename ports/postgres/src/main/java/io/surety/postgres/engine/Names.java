@@ -121,7 +121,7 @@ final class Names {
         String name = text(call, "function_name");
         boolean isSyntax = is(call, "schema", "main");
         if (call.path("is_operator").asBoolean(false)
-                || name.matches("\\W+|regexp_full_match|(not_)?i?like_escape")
+                || name.matches("\\W+|list_value|regexp_full_match|(not_)?i?like_escape")
                 || name.matches(INTERVAL)) {
             return Optional.empty();
         }
