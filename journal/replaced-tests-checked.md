@@ -1,6 +1,6 @@
 # A second reader checked the replaced tests
 
-The eight cures of 0.4.0 changed or deleted many tests. A reader who wrote none of them went through the diff of the tests, checks and models since `988109e2`. That reader was a model, not a person.
+The eight cures of 0.4.0 changed or deleted many tests. A reader who wrote none of them went through the diff of the tests, checks and models from `988109e2` to `f7135098`. That reader was a model, not a person.
 
 "As designed" means that the test asks for something else, exactly as its cure's design says.
 
@@ -9,9 +9,9 @@ The eight cures of 0.4.0 changed or deleted many tests. A reader who wrote none 
 | test | what changed | verdict |
 | --- | --- | --- |
 | `AgreementTest`'s sweeps | They drew only from the list, so nothing tried the signatures that it leaves out. | Restored. With the old numbers of draws, 3,894 answers agreed and no value differed. CI draws 4 for each function and operator, for 16 and 12, since the old numbers took 83 s. |
-| The same, with column names | The old sweep of casts met the new comparison of names. | **A find:** `'{1,2}'::integer[]` is named `array`, not `int4`. It has a marked test. |
+| The same, with column names | The old sweep of casts met the new comparison of names. | **A find:** `'{1,2}'::integer[]` was named `array`, not `int4`. It is fixed. |
 | `AgreementTest`'s `-0` | It passed for 0 in any query with `BY`. | Now only among the list's extremes. |
-| `agreement.sql` | Two `varchar` casts shared a line that may now be refused. | They must be answered again. |
+| `agreement.sql` | Two `varchar` casts and a `sign` shared lines that may now be refused. | They must be answered again. |
 | `SessionGroupsTest.publishThrough` | It took a doubt after any fault. | A lost node, a lost disk or a drain must leave none. |
 | `mqtt-session.pml` | Keeping every pulse would have passed. | None may be kept before a setback. The eight variants still fail on their counts. |
 | `RemovalOrdersTest` | "Nothing is labelled" did not look at doubts, and a restart's loss not at tables. | Both do now. |
@@ -20,7 +20,7 @@ The eight cures of 0.4.0 changed or deleted many tests. A reader who wrote none 
 | `ConversionTest`'s changed default | It lost the converter that keeps nulls, and two exact values. | Restored. |
 | `TableStampTest` | A last line got a line end after the test failed. | The old input is back, and demands the 1 ms that it is now later. |
 
-All of these pass, but for the find.
+All of these pass.
 
 ## Weaker, since the product changed beyond its design
 
@@ -29,6 +29,7 @@ All of these pass, but for the find.
 | `ShortSeconds`, `ShortSecondsAreHeld` | No hold is demanded for keys that seem replaced. | Left. A backlog that 0.3.1 saved can be `late` ([why](replaced-keys.md)). |
 | `OutageTest`, `RandomSilencesTest` | A shrunken fleet is on time after 240 s, not 155 s. A new test's silences were cut from 145 s to 118 s, to fit the rule. | Left. Both follow from [a hold's new end](a-hold-that-runs-out.md), and its limit. |
 | `TableOrderTest`'s model | At a split's parent, a refused tombstone counts as "between". | Left. It still demands one answer, differs only for such tombstones, and lets no closed second change. 202 seeds pass. But the answer depends on a split ([limit](ranks.md)). |
+| `agreement.sql`, `Calls` | Five queries whose `exp` underflows may now fail, and some statistics are compared to 8 places. | Left. The error replaces a silent 0, but a sum with weights that decay now needs `greatest`. |
 | `SessionGroupsTest`, `RemovalOrdersTest` | Any removal may put messages in doubt, not only one that loses a majority. | Left. Counts are right, more is kept, and the manual says so. |
 
 ## The rest

@@ -324,7 +324,8 @@ select substring('hello' from '2'), substring('h2o', '2'), substring('ab', 2), s
 select *, round(v), round(v::numeric, 1) from (select 0.5::float8 as v) a group by 1, 2, 3
 select array_to_string(array[1e15::numeric(20) / 1.0], '') like '1000%', array[1e17::numeric(20) / 1.0]::text like '{1000%', array[1e17::float8]::text like '%e%', (1 / 100000.0)::text like '0.0000%'
 select array_to_string(array_agg(share * 1e20), ',') like '%e%', array_agg(share * 1e20)::text like '%e%' from loads
-select sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1, sign(1 / 2.0) / 2, sign(share) / 2 from loads where load = 1.01 -- or an error
+select sign(1 / 2.0) * exp(-700.0) * exp(-700.0) < 1 -- or an error
+select sign(1 / 2.0) / 2, sign(share) / 2 from loads where load = 1.01
 select array[1] || null::int[], null::int[] || array[2], null::int[] || null::int[]
 select interval '1 hour' / 2, interval '1 day' / 3, interval '1 month' / 4, interval '1 hour' / 2.5, interval '7 s' / 2::bigint, interval '1 hour' / 2 / 2
 select (max(window_end) - min(window_end)) / count(*), min(window_end) + (max(window_end) - min(window_end)) / 2 from loads
