@@ -171,6 +171,8 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 ## Tests and documents
 
+- [A second reader checked the replaced tests](replaced-tests-checked.md)
+- [The cures of 0.4.0, tested on real processes](cures-tested.md)
 - [The simulation, and what it found](simulation.md)
 - [Steering real nodes into every path, on any machine](audit-scripts.md)
 - [Testing two faults at once](two-faults-in-tests.md)

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where DuckDB would answer otherwise, a query gets PostgreSQL's answer, or an error that says what to write. It needs no PostgreSQL. */
 class OpenDifferencesTest extends Fixture {
@@ -46,5 +48,12 @@ class OpenDifferencesTest extends Fixture {
     void namesASubstitute(String terms, String state, String substitute) {
         refused("select " + terms, state);
         assertThatThrownBy(() -> ask("select " + terms)).hasMessageContaining(substitute);
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuckDB sorts by a key that has no sign for zero", withExceptions = AssertionError.class)
+    void aFloatsZeroKeepsItsSignOnceSorted() throws SQLException {
+        assertThat(ask("select x from (values (ceil(-0.5::float8)), (1::float8)) t(x) order by x"))
+                .containsExactly("-0", "1");
     }
 }
