@@ -21,14 +21,14 @@ The rest of the design makes that twin as rare as it can. The wider rules were r
 | Keys that come back count too. It needs no new state. | One gateway returns as the next goes down, as in any rolling restart. |
 | New keys count whenever they came. | Any outage of a fleet that has grown lately. |
 | Any new keys nearby count. | One in a fleet that grows by 1% a second. So the unmatched keys of the 10 s before are taken off. |
-| Any number counts. | A gateway that fails as a large region comes on. So the fleet must keep its size, within `below`. A few new keys do not count either: they must make up for most. |
+| Any number counts. | A gateway that fails as a large region comes on. So the fleet must keep its size, within `below`. A few new keys do not count either: they must make up for four in five. [Half was too few](cures-tested.md). |
 | A new key may count in each second. | An outage 7 s after a replacement. |
 
 Asking for equal numbers would be narrower still. But a partition of 33,000 keys asks nobody, and with homes of seven plugs its leavers and newcomers differ by about 6% by chance.
 Asking for the same home would be narrower too, but would not cure a fleet whose first key column is the device.
 
-The match reuses the 5 s and `below`. "Most" is a new comparison, though it has nothing to tune.
+The match reuses the 5 s and `below`. Four in five is a new threshold, which leaves three times that chance.
 
-**Still held.** Replacements that are more than 5 s off, or over twice too few, or too many by over `1 - below` of the fleet, and those of keys whose rhythms are not yet proven.
+**Still held.** Replacements that are more than 5 s off, or too few by over a fifth, or too many by over `1 - below` of the fleet, and those of keys whose rhythms are not yet proven.
 
 **Cost.** The leader makes one more pass over its keys for each second. That was not measured. Replicas remember how many keys were new in each of the last 930 seconds, which snapshots of format 8 carry. No verdict rests on it.

@@ -102,7 +102,7 @@ class ReplacedKeysTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 0", "200, 0", "500, -2", "100, -6", "100, 5", "100, 20"})
+    @CsvSource({"50, 0", "55, 0", "70, -2", "79, 2", "200, 0", "500, -2", "100, -6", "100, 5", "100, 20"})
     void soDoesOneBesideNewKeysThatAreTooFewTooManyOrTooFarOff(int count, int laterBy) {
         add(count, _ -> AT + laterBy);
         cutOff(0, 100, AT);
@@ -112,6 +112,14 @@ class ReplacedKeysTest {
     @Test
     void andOneInAFleetThatGrowsByAsMuchEveryTenSeconds() {
         add(800, plug -> 20 + plug / 10);
+        cutOff(0, 100, AT);
+        assertSavesTheBacklog();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 0", "15, 0", "8, -4"})
+    void andOneAsTheFleetBeginsToGrow(int eachSecond, int laterBy) {
+        add(30 * eachSecond, plug -> AT + laterBy + plug / eachSecond);
         cutOff(0, 100, AT);
         assertSavesTheBacklog();
     }

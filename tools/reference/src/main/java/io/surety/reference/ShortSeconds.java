@@ -152,7 +152,7 @@ public final class ShortSeconds {
         List<Long> successors = new ArrayList<>();
         stopped.forEach((second, keys) -> {
             List<Long> near = between(unused, second - 5, second + 5);
-            if (2L * (near.size() - between(unused, second - 15, second - 5).size()) > keys) {
+            if (5L * (near.size() - between(unused, second - 15, second - 5).size()) >= 4 * keys) {
                 List<Long> taken = near.stream().limit(keys).toList();
                 taken.forEach(unused::remove);
                 successors.addAll(taken);

@@ -95,7 +95,7 @@ public final class Replacements {
     }
 
     /**
-     * New keys replace those of a slide only if nothing else explains them. They must make up for most, beyond what was coming on
+     * New keys replace those of a slide only if nothing else explains them. They must make up for four in five, beyond what was coming on
      * anyway, and leave the fleet at about its size. Otherwise a growing fleet would hide its outages.
      *
      * @param mostSpare how many new keys may be left over
@@ -107,7 +107,7 @@ public final class Replacements {
         stopped.forEach((slide, keys) -> {
             Long2IntSortedMap near = unspent.subMap(slide - NEAR, slide + NEAR);
             long beyondGrowth = total(near) - total(unspent.subMap(slide - NEAR - REACH, slide - NEAR));
-            if (2 * beyondGrowth > keys) {
+            if (5 * beyondGrowth >= 4L * keys) {
                 for (Long2IntMap.Entry some : near.long2IntEntrySet()) {
                     int taken = Math.min(some.getIntValue(), keys - replaced.get(slide));
                     some.setValue(some.getIntValue() - taken);
