@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** When each doubt begins and ends, in a task, a join and their readers. */
@@ -56,6 +57,19 @@ class DoubtsTest {
         assertThat(grid.cluster.status(0).tasks())
                 .filteredOn(task -> task.name().equals("hourly"))
                 .allMatch(task -> task.recent().withDoubts() > 40);
+    }
+
+    /** They are decided before a survey has found its end. */
+    @Test
+    void theFirstResultsAfterItNameAllItsTime() {
+        start();
+        long stopped = now();
+        grid.stopAll(15, Return.SAME_DISKS);
+        grid.run(20);
+
+        assertThat(grid.results("brief", stopped, stopped + 15))
+                .map(result -> result.at("/quality/doubts/0/to").asLong())
+                .allMatch(to -> to >= stopped + 15);
     }
 
     @Test
@@ -139,11 +153,27 @@ class DoubtsTest {
                 .containsOnly(List.of("stop readings"));
     }
 
+    /** Its word covers readings that had their verdicts from the disks that are gone. */
+    @Test
+    @ExpectedToFail(value = "seconds that a sender has passed count as filled", withExceptions = AssertionError.class)
+    void andOneThatASendersProgressEndsWithNoBacklog() {
+        declareOutage(HELD.replace("below: 0.95", "senders: declared"));
+        goLive();
+        runDeclaring(5);
+        long stopped = now();
+        grid.stopAll(12, Return.COPIES);
+        runDeclaring(20);
+
+        assertThat(grid.results("hourly", stopped + 2, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
     /** A stream with so little history expects nothing, and so holds nothing. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void andSoDoSecondsThatAreNeverHeld(int secondsOfReadings) {
-        declareOutage();
+        declareOutage(HELD);
         grid.apply(TASKS);
         grid.run(10);
         IntStream.range(0, secondsOfReadings).forEach(_ -> grid.sendAt(grid.simulation.nowMs()));
@@ -209,14 +239,14 @@ class DoubtsTest {
     }
 
     private void startWithOutage() {
-        declareOutage();
+        declareOutage(HELD);
         goLive();
     }
 
-    private void declareOutage() {
+    private void declareOutage(String fields) {
         grid.declare("ahead: 2s");
         grid.apply("streams: {readings: {columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, a: BIGINT},"
-                + " key: [home, plug], time: ts, lateness: 3s, remember: 20s, " + HELD + "}}");
+                + " key: [home, plug], time: ts, lateness: 3s, remember: 20s, " + fields + "}}");
         grid.steady = true;
     }
 
@@ -224,6 +254,13 @@ class DoubtsTest {
         grid.apply(TASKS);
         grid.goLive();
         grid.run(20);
+    }
+
+    private void runDeclaring(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            grid.simulation.await(grid.cluster.gateway(0).declareProgress("readings", "gateway", now() - 1));
+            grid.run(1);
+        }
     }
 
     private JsonNode at(String task, long windowEnd) {

@@ -47,8 +47,18 @@ final class OwnDoubts {
                 .filter(doubt -> !doubt.isAwaitedAt(map, control.bestTimeMs(), control.held()::lastEmpty))
                 .map(doubt -> new InputFlaw(
                         "",
-                        new InputFlaw.Doubted(doubt.cause(), sourceOf(doubt, map), doubt.from(), doubt.to()),
+                        new InputFlaw.Doubted(doubt.cause(), sourceOf(doubt, map), doubt.from(), endOf(doubt, map)),
                         slide));
+    }
+
+    /** A stop whose end no survey has found reaches at least as far as one that ended now. */
+    private long endOf(Doubt doubt, ClusterMap map) {
+        if (doubt.cause() != Doubt.Cause.STOP || doubt.through() != null) {
+            return doubt.to();
+        }
+        return map.stream(doubt.subject())
+                .map(stream -> Math.max(doubt.to(), stream.reachAt(control.bestTimeMs())))
+                .orElse(doubt.to());
     }
 
     private static String sourceOf(Doubt doubt, ClusterMap map) {
