@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.api.ClusterStatus.PartitionStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Two of a partition's nodes are lost, and the third has missed more than a few readings. */
@@ -28,11 +31,11 @@ class OldSurvivorTest {
             """;
 
     private final Grid grid = new Grid(1, 5);
+    private final NavigableSet<Long> fed = new TreeSet<>();
     private String clock = "";
     private int homes = HOMES;
 
     @Test
-    @ExpectedToFail(value = "its children have closed past its fence", withExceptions = IllegalStateException.class)
     void itHasMissedItsSplit() {
         startAndStopOne("wall", 100);
         grid.apply(STREAM.formatted("readings", clock, 2));
@@ -40,6 +43,21 @@ class OldSurvivorTest {
         assertThat(first().state()).isEqualTo("retired");
 
         recover(100);
+    }
+
+    /** The loss comes before its children have closed past the fence, or soon after. */
+    @ParameterizedTest
+    @CsvSource({"wall, 0", "wall, 8", "manual, 0", "manual, 12"})
+    void itHasJustMissedItsSplit(String kind, int secondsLater) {
+        startAndStopOne(kind, 20);
+        grid.apply(STREAM.formatted("readings", clock, 2));
+        for (int second = 0; second < 45 && !first().state().equals("retired"); second++) {
+            feed(1);
+        }
+        assertThat(first().state()).isEqualTo("retired");
+        feed(secondsLater);
+
+        recover(20);
     }
 
     @ParameterizedTest
@@ -114,6 +132,10 @@ class OldSurvivorTest {
 
     private void recover(int window) {
         TwoLostNodes.loseAndRecover(grid, 0, 3, 4);
+        if (clock.equals("manual")) {
+            // As the manual asks: the gap covers only closed seconds.
+            fed.tailSet(fed.last() - 3).forEach(this::send);
+        }
         long resumed = now();
         feed(window + 15);
 
@@ -122,6 +144,16 @@ class OldSurvivorTest {
                 .filteredOn(decision -> decision.action().startsWith("gave up readings"))
                 .map(decision -> decision.action())
                 .doesNotHaveDuplicates();
+        for (JsonNode result : grid.results("n", fed.first() + 1, resumed + window)) {
+            long end = result.get("window_end").asLong();
+            long sent = fed.subSet(end - window, end).size();
+            if (!result.get("quality").has("gap")) {
+                assertThat(Grid.rowsOf(result))
+                        .as("%s", result)
+                        .hasSize(sent == 0 ? 0 : HOMES)
+                        .allMatch(row -> Objects.equals(row.get("n"), sent));
+            }
+        }
         JsonNode whole =
                 grid.results("n", resumed + window + 5, resumed + window + 5).getFirst();
         assertThat(whole.get("quality").has("gap")).isFalse();
@@ -134,12 +166,18 @@ class OldSurvivorTest {
             if (clock.equals("manual")) {
                 grid.advance(second, "readings");
             }
-            List<Map<String, Object>> rows = LongStream.range(0, homes)
-                    .mapToObj(home -> Map.<String, Object>of("ts", timeMs, "home", home))
-                    .toList();
-            grid.send("readings", rows);
+            send(second);
+            fed.add(second);
             grid.simulation.runFor(Math.max(1, timeMs + 1000 - grid.simulation.nowMs()));
         }
+    }
+
+    private void send(long second) {
+        grid.send(
+                "readings",
+                LongStream.range(0, homes)
+                        .mapToObj(home -> Map.<String, Object>of("ts", second * 1000, "home", home))
+                        .toList());
     }
 
     private PartitionStatus first() {

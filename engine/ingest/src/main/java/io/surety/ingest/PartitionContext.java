@@ -96,6 +96,11 @@ public interface PartitionContext {
         return floor();
     }
 
+    /** The slide past which its children answer for its keys, or Long.MAX_VALUE. A log that has lost its end may not say so. */
+    default long fence() {
+        return Long.MAX_VALUE;
+    }
+
     /** The numbers of the partitions that this one's keys have been split into. */
     default List<Integer> heirs() {
         return List.of();

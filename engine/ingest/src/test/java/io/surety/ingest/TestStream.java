@@ -51,6 +51,7 @@ final class TestStream implements PartitionContext, PartitionListener {
     long shareOfFreeBytes = Long.MAX_VALUE;
     long floor = Long.MIN_VALUE;
     long givenUpThrough = Long.MIN_VALUE;
+    long fence = Long.MAX_VALUE;
     /** Null unless the fleet's one sender is enrolled. */
     Long declaredThrough;
 
@@ -220,6 +221,11 @@ final class TestStream implements PartitionContext, PartitionListener {
     @Override
     public long closedEverywhere() {
         return partitions.stream().mapToLong(Partition::closedThrough).min().orElseThrow();
+    }
+
+    @Override
+    public long fence() {
+        return fence;
     }
 
     @Override

@@ -218,7 +218,9 @@ public record ControlState(
         long givenUp = Math.min(
                 map.backups().waivedThrough(stream.id()),
                 map.backups().givenUpThrough(stream.id(), partition.number()));
-        return closed > Math.max(givenUp, partition.after()) ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
+        // A split's parent gives up nothing past its fence, however far its children have come.
+        long own = Math.min(closed, partition.through());
+        return closed > partition.after() && own > givenUp ? own : Long.MIN_VALUE;
     }
 
     /** The same, even if that slide has been given up since, or is another partition's. */

@@ -319,6 +319,11 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public long fence() {
+        return stream.partition(number).map(PartitionEntry::through).orElse(PartitionEntry.UNDECIDED);
+    }
+
+    @Override
     public List<Integer> heirs() {
         return stream.partition(number).stream()
                 .flatMap(own -> stream.partitions().stream()

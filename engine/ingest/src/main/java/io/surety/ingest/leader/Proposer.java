@@ -8,6 +8,7 @@ import io.surety.ingest.Terms;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.machine.PartitionMachine;
+import io.surety.ingest.machine.Tenure;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.ReadingBatch;
@@ -140,6 +141,10 @@ public final class Proposer {
         queue = new ArrayList<>();
         if (stopped || waiting.isEmpty()) {
             return;
+        }
+        if (context.fence() != Tenure.UNDECIDED && machine.tenure().through() == Tenure.UNDECIDED) {
+            // Before any batch or clock, which could save or close what is its children's.
+            waiting.addFirst(new Pending(new Command.KnownFence(context.fence()), 0, _ -> {}, _ -> {}));
         }
         Command preamble = machine.preamble();
         if (preamble != null) {

@@ -28,6 +28,7 @@ public sealed interface Command {
             case Receive.TAG -> new Receive(LoanReply.read(in));
             case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
             case Fence.TAG -> new Fence(in.getSigned());
+            case KnownFence.TAG -> new KnownFence(in.getSigned());
             case Inherit.TAG -> new Inherit(in.getSigned());
             case Import.TAG -> new Import(Extract.read(in, version));
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
@@ -190,6 +191,16 @@ public sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putSigned(atLeast);
+        }
+    }
+
+    /** Puts back a fence that was lost with the end of the log. Its children own the later slides, so it is not chosen anew. */
+    record KnownFence(long slide) implements Command {
+        static final int TAG = 24;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(slide);
         }
     }
 

@@ -141,6 +141,10 @@ final class EntryRunner {
             case Command.Fence(long atLeast) -> {
                 return tenure.fence(Math.max(Math.max(atLeast, newestInUse()), newestAskedFor()));
             }
+            case Command.KnownFence(long slide) -> {
+                // Under an earlier release it may have gone on past its fence, and no slide opens again.
+                return tenure.fence(Math.max(slide, store.closedThrough()));
+            }
             case Command.Inherit(long parentFence) -> {
                 tenure.inherit(parentFence);
                 cutoffs.refusals().inherit(endMs);
