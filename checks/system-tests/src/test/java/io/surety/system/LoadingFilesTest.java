@@ -92,9 +92,9 @@ class LoadingFilesTest {
             site.api().apply(TWO_KEYS, false);
             run(site, "ingest s a.csv --replay");
             String results = "results counts --from 1800000001 --limit 1 --format csv --key ";
-            assertThat(run(site, results + "a,2").lines().skip(1)).containsExactly("1800000001,a,2,1,exact,0,1,");
+            assertThat(run(site, results + "a,2").lines().skip(1)).containsExactly("1800000001,a,2,1,exact,0,1,,");
             assertThat(run(site, results + "b%2Cc").lines().skip(1))
-                    .containsExactly("1800000001,\"b,c\",3,1,exact,0,1,");
+                    .containsExactly("1800000001,\"b,c\",3,1,exact,0,1,,");
 
             Process readerGone = command(site, results + "a").start();
             readerGone.getInputStream().close();
@@ -129,10 +129,10 @@ class LoadingFilesTest {
                             .lines()
                             .skip(1))
                     .containsExactlyInAnyOrder(
-                            "1800000060,ann,1,2,exact,0,1,",
-                            "1800000060,,2,6,exact,0,1,",
-                            "1800000060,cy,4,,exact,0,1,",
-                            "1800000060,al,8,40,exact,0,1,");
+                            "1800000060,ann,1,2,exact,0,1,,",
+                            "1800000060,,2,6,exact,0,1,,",
+                            "1800000060,cy,4,,exact,0,1,,",
+                            "1800000060,al,8,40,exact,0,1,,");
         }
     }
 
@@ -152,7 +152,7 @@ class LoadingFilesTest {
             assertThat(run(site, "results bills --limit 1 --format csv --from " + (second + 1))
                             .lines()
                             .skip(1))
-                    .containsExactly((second + 1) + ",new,1,1,exact,0,1,");
+                    .containsExactly((second + 1) + ",new,1,1,exact,0,1,,");
         }
     }
 
@@ -225,7 +225,7 @@ class LoadingFilesTest {
             site.api().advanceClock("s", 1_800_003_610_000L);
             assertThat(run(site, "results hourly --from 1800003600 --limit 1 --format csv")
                             .lines())
-                    .endsWith("1800003600,70000.000,exact,0,1,");
+                    .endsWith("1800003600,70000.000,exact,0,1,,");
         }
     }
 
@@ -254,10 +254,10 @@ class LoadingFilesTest {
                             .lines()
                             .skip(1))
                     .containsExactlyInAnyOrder(
-                            "1800000900,1,0.258333,exact,0,1,",
-                            "1800000900,2,0.010000,exact,0,1,",
-                            "1800001800,1,0.093333,exact,0,1,",
-                            "1800001800,2,0.040000,exact,0,1,");
+                            "1800000900,1,0.258333,exact,0,1,,",
+                            "1800000900,2,0.010000,exact,0,1,,",
+                            "1800001800,1,0.093333,exact,0,1,,",
+                            "1800001800,2,0.040000,exact,0,1,,");
         }
     }
 
@@ -273,7 +273,7 @@ class LoadingFilesTest {
                 .contains(", 1 refused", "1 late, first at b.csv line 3: ts: 1970-01-21", "time_unit is s");
         assertThat(run(site, "results hourly --from 1800003600 --until 1800007200 --format csv")
                         .lines())
-                .endsWith("1800003600,12.000,exact,0,1,", "1800007200,22.500,exact,0,1,");
+                .endsWith("1800003600,12.000,exact,0,1,,", "1800007200,22.500,exact,0,1,,");
     }
 
     private String run(Site site, String arguments) throws IOException {
