@@ -94,6 +94,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 - [Directory tokens in place of eras](directory-tokens.md)
 - [Restoring from copies of different ages](salvage.md)
 - [Removing nodes: collect, plan, apply](planned-removals.md)
+- [A split's parent lost its fence, and six crashes and waits that stay](lost-fence.md)
 - [Labelling every doubt](labelling-doubts.md)
 - [An old directory waits for its cluster](upgrade-gate.md)
 - [Three limits that no rule removes](limits-that-stay.md)

@@ -27,3 +27,9 @@ Growth that brings 80 keys within 5 s of the outage still hides it. Until the se
 **Open: declared progress hides a return to old disks.** A stop leaves no doubt if its held seconds close before their deadline. Under `senders: declared` they close on the sender's word, which covers readings that the lost disks had acknowledged. The results are empty, `exact` and unlabelled, unless a directory has `seal.broken`. Doubting every stop of such a stream would also label each one that was filled. `DoubtsTest` has the case.
 
 **The manual promised too much.** `surety confirm` does not end a doubt in a task that reads results which already have it. Deleting a sender closes a stop's seconds with no doubt. It now says both.
+
+## A short second that closed, found by a seed
+
+Seed 134 of `--silent` refuses a backlog in a stream's eleventh second, with no fault, and did so in 0.3.1 too. That second has 103 of about 126 readings, and is first judged short, since 121 of 133 keys keep a rhythm. Partitions that lack nothing then close it, and answer later roll calls with their newer census: 122 of 136, which is under nine in ten. No rhythm is proven yet, so the second closes.
+
+The mend that has yet to be tried is to answer with the census from before that second. `YoungFleetTest` only replays the seed, so an unrelated change can make it pass without a cure. It then needs a directed case.
