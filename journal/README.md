@@ -154,6 +154,7 @@ Each tells of the code at its time, and a later one may overturn it: [the manual
 
 ## Measurements
 
+- [What the cures of 0.4.0 cost the main job](what-the-cures-cost.md)
 - [The final figures](the-final-figures.md)
 - [The work on speed, measured](the-speed-work-measured.md)
 - [The first slices together](the-first-slices-together.md)
