@@ -79,6 +79,14 @@ final class KnownSummaries {
         gaps.values().removeIf(end -> end <= position);
     }
 
+    /** Has the slides past a position found again. */
+    void forgetAfter(long position) {
+        summaries.tailMap(position, false).clear();
+        gaps.tailMap(position, true).clear();
+        gaps.replaceAll((_, end) -> Math.min(end, position));
+        newest = Math.min(newest, position);
+    }
+
     /** Keeps only so many summaries for each task before the next task's. */
     void thin(List<Long> positions, int kept) {
         for (int index = 1; index < positions.size(); index++) {

@@ -47,15 +47,13 @@ public final class Roots implements ControlReplica.TaskRoots {
         storedPlans.stateChanged();
         ClusterMap map = control.state().map();
         for (long id : List.copyOf(streams.keySet())) {
-            if (map.stream(id).isEmpty()
-                    || !Objects.requireNonNull(streams.get(id)).runs(map.tasksOf(id))) {
+            if (map.stream(id).isEmpty()) {
                 Objects.requireNonNull(streams.remove(id)).stop();
             }
         }
         for (StreamEntry stream : map.startedStreams()) {
-            streams.computeIfAbsent(
-                            stream.id(), id -> new StreamRoots(services, control, commits, stream, map.tasksOf(id)))
-                    .advance();
+            streams.computeIfAbsent(stream.id(), _ -> new StreamRoots(services, control, commits))
+                    .follow(stream, map.tasksOf(stream.id()));
         }
     }
 

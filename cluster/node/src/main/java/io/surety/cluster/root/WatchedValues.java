@@ -24,6 +24,10 @@ final class WatchedValues {
         byTask.put(taskId, values);
     }
 
+    void forget(long taskId) {
+        byTask.remove(taskId);
+    }
+
     /** Adds the values' ranks to the summaries. Asks nothing while none is watched. */
     CompletableFuture<Boolean> rank(
             Loop loop, NavigableMap<Long, WindowSummary> summaries, int ranges, RankSearch.Owners owners) {

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class WindowEstimator {
     private final NodeServices services;
     private final Loop loop;
     private final RangeDirectory directory;
-    private final List<BigDecimal> quantiles;
+    private final Supplier<List<BigDecimal>> quantiles;
     private final long seconds;
     private @Nullable Estimate lastExact;
     private @Nullable Estimate lastSeen;
@@ -55,7 +56,8 @@ final class WindowEstimator {
         }
     }
 
-    WindowEstimator(NodeServices services, RangeDirectory directory, long seconds, List<BigDecimal> quantiles) {
+    WindowEstimator(
+            NodeServices services, RangeDirectory directory, long seconds, Supplier<List<BigDecimal>> quantiles) {
         this.services = services;
         this.loop = directory.loop();
         this.directory = directory;
@@ -167,7 +169,7 @@ final class WindowEstimator {
                 - overlays.stream().mapToLong(RangeCalls.Overlay::openCount).sum();
         // A controller that has been deposed may not know that the limit was raised.
         if (present > 0 && missing >= 0) {
-            for (BigDecimal quantile : quantiles) {
+            for (BigDecimal quantile : quantiles.get()) {
                 searches.add(new RankSearch(
                         slide,
                         new RankBounds(quantile, present, missing).bestRank(),

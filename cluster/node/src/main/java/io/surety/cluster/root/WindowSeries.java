@@ -43,7 +43,7 @@ final class WindowSeries {
     private final Loop loop;
     private final RangeDirectory directory;
     private final long seconds;
-    private final List<BigDecimal> quantiles;
+
     private final Runnable onProgress;
     private final WindowEstimator estimator;
     private final WatchedValues watched = new WatchedValues();
@@ -51,6 +51,7 @@ final class WindowSeries {
     private final KnownSummaries known = new KnownSummaries();
 
     private List<CompletableFuture<Answer<RangeCalls.Totals>>> asked = List.of();
+    private List<BigDecimal> quantiles = List.of();
     private List<Long> positions = List.of(Long.MIN_VALUE);
     // Whether it is the turn of a task whose summaries were let go, and until when.
     private boolean goingBack;
@@ -58,24 +59,22 @@ final class WindowSeries {
     private long backUntilMs;
     private long chargedBytes;
     private long progressedAtMs;
+    /** Answers to the requests of earlier rounds are ignored. */
+    private int round;
+
     private boolean busy;
     private boolean stopped;
 
     private record Batch(long after, long through, NavigableMap<Long, WindowSummary> summaries) {}
 
-    WindowSeries(
-            NodeServices services,
-            RangeDirectory directory,
-            long seconds,
-            List<BigDecimal> quantiles,
-            Runnable onProgress) {
+    WindowSeries(NodeServices services, RangeDirectory directory, long seconds, Runnable onProgress) {
         this.services = services;
         this.loop = directory.loop();
         this.directory = directory;
         this.seconds = seconds;
-        this.quantiles = quantiles;
+
         this.onProgress = onProgress;
-        this.estimator = new WindowEstimator(services, directory, seconds, quantiles);
+        this.estimator = new WindowEstimator(services, directory, seconds, () -> quantiles);
         this.progressedAtMs = services.links().clock().nowMs();
     }
 
@@ -87,6 +86,18 @@ final class WindowSeries {
         return known.endOfGapAt(slide - 1) == null
                 ? estimator.estimate(stream, slide)
                 : CompletableFuture.completedFuture(new WindowEstimator.Estimate(slide, false, 0, 0, new TreeMap<>()));
+    }
+
+    /** From the next slide that it looks up. */
+    void find(List<BigDecimal> wanted) {
+        quantiles = wanted;
+    }
+
+    /** For a task that joins at a slide. What is known past that may have gaps, or lack the task's quantiles. */
+    void goBackTo(long position) {
+        known.forgetAfter(position);
+        round++;
+        busy = false;
     }
 
     WatchedValues watched() {
@@ -128,13 +139,14 @@ final class WindowSeries {
         charge(stopped ? 0 : Math.max(0, known.size() - MAX_SUMMARIES_AHEAD));
         if (!busy && (hasRoom() || positionAtGap() != null)) {
             busy = true;
+            int asking = round;
             long next = Objects.requireNonNullElse(positionAtGap(), Math.max(known.newest(), positions.getFirst())) + 1;
             services.control()
                     .inGoodTime(
                             loop,
                             directory.streamId(),
                             next,
-                            () -> Async.insist(loop, () -> !stopped, this::nextBatch, this::take));
+                            () -> Async.insist(loop, () -> !stopped && round == asking, this::nextBatch, this::take));
         }
     }
 
