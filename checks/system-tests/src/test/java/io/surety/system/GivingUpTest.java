@@ -58,6 +58,8 @@ class GivingUpTest {
             assertRefused(manifest("retain: 10d", "retain: 1m"), nineResults);
             assertRefused(manifest("retain: 10d", ""), nineResults);
             assertRefused(manifest("retain: 10d", "retain: 8d"), "through " + (START + DAY));
+            assertRefused(
+                    manifest("retain: 10d", "retain: 8d").replace("manual", "wall"), "through " + (START + 10 * DAY));
             assertRefused(manifest("retain: 9d", "retain: 9d"), "until " + (START + DAY));
             assertRefused(manifest("", "retain: 9d"), "readings of readings from " + (START + 9));
             assertThat(api.applyAndGiveUp(manifest("", ""), true)).contains("gives_up", nineResults);

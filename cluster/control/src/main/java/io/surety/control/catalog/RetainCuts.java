@@ -17,16 +17,18 @@ import java.util.stream.Stream;
  */
 public final class RetainCuts {
     private final Draft draft;
+    private final Manifest manifest;
     private final ToLongFunction<FeedId> decidedThrough;
 
-    private RetainCuts(Draft draft, ToLongFunction<FeedId> decidedThrough) {
+    private RetainCuts(Draft draft, Manifest manifest, ToLongFunction<FeedId> decidedThrough) {
         this.draft = draft;
+        this.manifest = manifest;
         this.decidedThrough = decidedThrough;
     }
 
     /** A line for each stream and task that would lose something. */
     public static List<String> of(Draft draft, Manifest manifest, ToLongFunction<FeedId> decidedThrough) {
-        RetainCuts cuts = new RetainCuts(draft, decidedThrough);
+        RetainCuts cuts = new RetainCuts(draft, manifest, decidedThrough);
         return Stream.concat(
                         manifest.streams().stream().map(cuts::ofStream),
                         manifest.tasks().stream().map(cuts::ofTask))
@@ -41,11 +43,9 @@ public final class RetainCuts {
         }
         long retainMs = stream.definition().retainMs();
         long due = draft.dueThrough(stream);
-        // The same manifest may take the stream live, which moves its clock to the present.
-        long dueThen = wanted.wallClock() ? Math.max(due, stream.timetable().dueThrough(draft.clusterTimeMs())) : due;
         long floor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
         long from = Math.max(Math.max(floor, stream.origin()), due - seconds(retainMs));
-        long until = Math.min(due, dueThen - seconds(wanted.retainMs()));
+        long until = Math.min(due, dueThen(stream) - seconds(wanted.retainMs()));
         return wanted.retainMs() >= retainMs || from >= until
                 ? Optional.empty()
                 : Optional.of("the readings of " + stream.name() + " from " + time(from) + " until " + time(until)
@@ -61,7 +61,7 @@ public final class RetainCuts {
         FeedId results = FeedId.results(task.id());
         long decided = decidedThrough.applyAsLong(results);
         // A task that is behind would drop them as it catches up.
-        long due = draft.dueThrough(draft.map().stream(task.streamId()).orElseThrow());
+        long due = dueThen(draft.map().stream(task.streamId()).orElseThrow());
         long oldest = task.resultAfter(draft.markOf(results).floor());
         long newest = task.resultThrough(
                 Math.min(decided, task.resultThrough(Math.max(decided, due)) - seconds(wanted.retainMs()) - 1));
@@ -69,6 +69,15 @@ public final class RetainCuts {
                 ? Optional.empty()
                 : Optional.of("the results of " + task.name() + " from " + time(oldest) + " through " + time(newest)
                         + fall(retainMs, wanted.retainMs()));
+    }
+
+    /** The same manifest may take the stream live, or one that it is made from, which moves its clock to the present. */
+    private long dueThen(StreamEntry stream) {
+        boolean live = Stream.concat(Stream.of(stream), new Graph(draft.map()).streamsBehind(stream).stream())
+                .anyMatch(source -> manifest.streams().stream()
+                        .anyMatch(wanted -> wanted.wallClock() && wanted.name().equals(source.name())));
+        long due = draft.dueThrough(stream);
+        return live ? Math.max(due, stream.timetable().dueThrough(draft.clusterTimeMs())) : due;
     }
 
     private static long seconds(long ms) {
