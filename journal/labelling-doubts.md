@@ -32,6 +32,14 @@ A plain stop was wrong too. In `examples/grid.yaml` the readings had `outage` an
 **Filled seconds.** Partitions do not log why they closed a second. But one that closed before its deadline, while `outage` was declared, has not run out. The controller knows both. A root hides the doubt only while its oldest unclosed second is before that deadline.
 That alone was not enough: a stream with little history holds nothing, and closes empty seconds well before any deadline. Leaders announce such a second `lateness` before they close it, and that now makes the doubt final. After a stop of under twice the `lateness` they may not, and such a stream then has no label.
 
+**A sender's word is no filling.** Under `senders: declared` a second closed as soon as its senders had passed it, and so counted as filled. But they may have had their verdicts from disks that then went back. Three mends were weighed:
+
+| option | outcome |
+| --- | --- |
+| Never await a stop under `declared` | Every restart would leave a day of doubt, though the backlog came. |
+| Hold a stop's seconds by the ordinary rule too | An idle sender would delay results by all of `outage.lateness`, which `declared` promises not to. |
+| **Judge them by that rule for the label alone** | Chosen. A leader that finds one short, or empty everywhere, says so, and closes it once its own map shows the doubt as final. Waiting for the map, and not for the notice's answer, outlasts a change of controller. It costs one survey, once. |
+
 A confirmation that was made before a doubt arose is refused. The ticket alone would not do that: it stops a second copy, but not a first one that was held up.
 
 ## Removals

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** When each doubt begins and ends, in a task, a join and their readers. */
@@ -155,7 +154,6 @@ class DoubtsTest {
 
     /** Its word covers readings that had their verdicts from the disks that are gone. */
     @Test
-    @ExpectedToFail(value = "seconds that a sender has passed count as filled", withExceptions = AssertionError.class)
     void andOneThatASendersProgressEndsWithNoBacklog() {
         declareOutage(HELD.replace("below: 0.95", "senders: declared"));
         goLive();
@@ -167,6 +165,35 @@ class DoubtsTest {
         assertThat(grid.results("hourly", stopped + 2, now() - 5))
                 .map(Results::doubtsOf)
                 .containsOnly(List.of("stop readings"));
+    }
+
+    @Test
+    void orThatSenderHadSentNothingBeforeTheCopies() {
+        declareOutage(HELD.replace("below: 0.95", "senders: declared"));
+        grid.apply(TASKS);
+        runDeclaring(10);
+        long stopped = now();
+        grid.stopAll(12, Return.COPIES);
+        runDeclaring(20);
+
+        assertThat(grid.results("hourly", stopped + 2, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of("stop readings"));
+    }
+
+    @Test
+    void butNotOneThatASenderFillsBeforeItPasses() {
+        declareOutage(HELD.replace("below: 0.95", "senders: declared"));
+        goLive();
+        runDeclaring(5);
+        long stopped = now();
+        grid.stopAll(12, Return.SAME_DISKS);
+        grid.run(3);
+        runDeclaring(20);
+
+        assertThat(grid.results("hourly", stopped - 5, now() - 5))
+                .map(Results::doubtsOf)
+                .containsOnly(List.of());
     }
 
     /** A stream with so little history expects nothing, and so holds nothing. */

@@ -54,7 +54,7 @@ public final class HeldSlides {
     private final Clock clock;
     private final Supplier<ClusterMap> currentMap;
     private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
-    private final Map<Long, Long> lastEmpty = new HashMap<>();
+    private final Map<Long, Long> lastUnfilled = new HashMap<>();
 
     public HeldSlides(Clock clock, Supplier<ClusterMap> currentMap) {
         this.currentMap = currentMap;
@@ -73,11 +73,12 @@ public final class HeldSlides {
                 sender = sender == null ? last.sender : sender;
             }
             heard.put(notice.partition, new Heard(notice.hold, since, sender, nowMs, false));
-            if (isEmptyAndUnawaited(heard.get(notice.partition))
-                    && currentMap.get().stream(notice.streamId).stream()
-                            .flatMap(stream -> stream.currentPartitions().stream())
-                            .allMatch(partition -> isEmptyAndUnawaited(heard.get(partition.number())))) {
-                lastEmpty.put(notice.streamId, notice.hold.first());
+            if (notice.hold.outlook() == Hold.Outlook.UNFILLED
+                    || (isEmptyAndUnawaited(heard.get(notice.partition))
+                            && currentMap.get().stream(notice.streamId).stream()
+                                    .flatMap(stream -> stream.currentPartitions().stream())
+                                    .allMatch(partition -> isEmptyAndUnawaited(heard.get(partition.number()))))) {
+                lastUnfilled.put(notice.streamId, notice.hold.first());
             }
         } else {
             heard.computeIfPresent(
@@ -85,13 +86,13 @@ public final class HeldSlides {
         }
     }
 
-    /** The last slide that was about to close with no reading in any partition, since none was expected; or Long.MIN_VALUE. */
-    public long lastEmpty(long streamId) {
-        return lastEmpty.getOrDefault(streamId, Long.MIN_VALUE);
+    /** The last slide that was about to close unfilled, or Long.MIN_VALUE: it was empty everywhere and nothing was expected, or its senders had passed it. */
+    public long lastUnfilled(long streamId) {
+        return lastUnfilled.getOrDefault(streamId, Long.MIN_VALUE);
     }
 
     private static boolean isEmptyAndUnawaited(@Nullable Heard heard) {
-        return heard != null && heard.hold.readings() == 0 && !heard.hold.lacking();
+        return heard != null && heard.hold.readings() == 0 && heard.hold.outlook() == Hold.Outlook.SETTLING;
     }
 
     /** Whether some partition holds this slide or an earlier one. */
@@ -176,7 +177,7 @@ public final class HeldSlides {
     public void forgetOld() {
         byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
         byStream.values().removeIf(Map::isEmpty);
-        lastEmpty.keySet().removeIf(id -> currentMap.get().stream(id).isEmpty());
+        lastUnfilled.keySet().removeIf(id -> currentMap.get().stream(id).isEmpty());
     }
 
     private boolean holds(@Nullable Heard heard, long slide) {

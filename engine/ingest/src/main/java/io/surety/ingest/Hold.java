@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param silent how many values of the first key column it waits for
  * @param untilMs when the first closes whatever it has
  * @param sender one that has declared no progress past the first, if there is any
- * @param lacking whether the first is known to lack readings. If not, it closes once senders have had their {@code lateness}.
  */
 public record Hold(
         long first,
@@ -21,4 +20,15 @@ public record Hold(
         long silent,
         long untilMs,
         @Nullable String sender,
-        boolean lacking) {}
+        Outlook outlook) {
+
+    /** What is to become of the first slide. */
+    public enum Outlook {
+        /** It is known to lack readings, which may yet come. */
+        LACKING,
+        /** It closes once senders have had their {@code lateness}. */
+        SETTLING,
+        /** It lies in a stop, and its senders have passed it without filling it. It closes once the stop's doubt is final. */
+        UNFILLED
+    }
+}

@@ -20,6 +20,11 @@ public interface PartitionContext {
         return Long.MIN_VALUE;
     }
 
+    /** Whether a slide lies in a stop of all nodes whose doubt will be dropped if its seconds close before their deadlines. */
+    default boolean isAwaitedAfterStop(long slide) {
+        return false;
+    }
+
     /** Whether a crowd of devices is coming back with a slide. Under {@code outage} it then stays open while it may lack some. */
     default boolean expectsLatecomers(long slide) {
         return false;

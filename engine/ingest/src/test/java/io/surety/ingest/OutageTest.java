@@ -50,7 +50,8 @@ class OutageTest {
         run(40, _ -> 700);
         long end = slide();
         assertThat(partition().hold())
-                .isEqualTo(new Hold(first, end - 6, 700, 1_000, 300, 300, first * 1000 + 120_000, null, true));
+                .isEqualTo(new Hold(
+                        first, end - 6, 700, 1_000, 300, 300, first * 1000 + 120_000, null, Hold.Outlook.LACKING));
 
         List<ReadingBatch> backlog = new ArrayList<>();
         for (long slide = first; slide < end; slide++) {

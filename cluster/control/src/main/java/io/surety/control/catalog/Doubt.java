@@ -52,15 +52,18 @@ public record Doubt(
         return cause == Cause.DECIDED_AGAIN ? through : through + windowSeconds - 1;
     }
 
+    public boolean covers(long slide) {
+        return slide > from && (through == null || slide <= through);
+    }
+
     /**
      * Whether its stream still holds all its seconds for their backlog. A second's margin covers the partitions' clocks.
      *
-     * @param lastEmpty by stream id, a slide that was empty, and not held for a backlog
+     * @param lastUnfilled by stream id, a slide that closes though no backlog has filled it
      */
-    public boolean isAwaitedAt(ClusterMap map, long nowMs, LongUnaryOperator lastEmpty) {
-        long empty = lastEmpty.applyAsLong(subject);
+    public boolean isAwaitedAt(ClusterMap map, long nowMs, LongUnaryOperator lastUnfilled) {
         return awaited
-                && (empty <= from || (through != null && empty > through))
+                && !covers(lastUnfilled.applyAsLong(subject))
                 && map.stream(subject)
                         .map(stream -> stream.definition().outage())
                         .filter(outage -> nowMs < from * 1000 + outage.latenessMs())

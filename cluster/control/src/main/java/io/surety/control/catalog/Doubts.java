@@ -84,7 +84,7 @@ public final class Doubts {
     }
 
     /** Follows the stops. Called after every survey, once that has noted what is closed. */
-    public static void review(Draft draft, LongUnaryOperator lastEmpty) {
+    public static void review(Draft draft, LongUnaryOperator lastUnfilled) {
         ClusterMap map = draft.map();
         if (map.backups().doubts().stream().anyMatch(Doubts::mayChange)) {
             ControlState state = draft.state();
@@ -92,7 +92,7 @@ public final class Doubts {
                     draft,
                     map.backups().doubts().stream()
                             .flatMap(doubt -> Stream.ofNullable(
-                                    mayChange(doubt) ? follow(draft, state, doubt, lastEmpty) : doubt)));
+                                    mayChange(doubt) ? follow(draft, state, doubt, lastUnfilled) : doubt)));
         }
     }
 
@@ -104,13 +104,13 @@ public final class Doubts {
      * A stop lasts until its stream keeps up with the clock, or holds seconds by its own rule, and reaches as far as a
      * reading may have been sent ahead. A held second that closes before its deadline has been filled. Null once all have.
      */
-    private static @Nullable Doubt follow(Draft draft, ControlState state, Doubt stop, LongUnaryOperator lastEmpty) {
+    private static @Nullable Doubt follow(Draft draft, ControlState state, Doubt stop, LongUnaryOperator lastUnfilled) {
         StreamEntry stream = state.map().stream(stop.subject()).orElse(null);
         if (stream == null) {
             return null;
         }
         long closed = state.closed().getOrDefault(stream.id(), Long.MIN_VALUE);
-        boolean awaited = stop.isAwaitedAt(state.map(), draft.clusterTimeMs(), lastEmpty);
+        boolean awaited = stop.isAwaitedAt(state.map(), draft.clusterTimeMs(), lastUnfilled);
         long from = awaited ? Math.max(stop.from(), closed) : stop.from();
         long to = stop.through() == null ? Math.max(stop.to(), stream.reachAt(draft.clusterTimeMs())) : stop.to();
         boolean over = stop.through() != null

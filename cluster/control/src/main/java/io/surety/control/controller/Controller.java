@@ -380,7 +380,7 @@ public final class Controller {
         taken.forgetRestarted(draft.map());
         taken.doubtThoseBehind(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
-        Doubts.review(draft, replica.held()::lastEmpty);
+        Doubts.review(draft, replica.held()::lastUnfilled);
         DiskPressure.review(draft, taken);
         replica.held().forgetOld();
         stops.review(draft, taken.stopped(), replica.machine());

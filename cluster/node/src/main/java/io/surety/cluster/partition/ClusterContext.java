@@ -180,6 +180,12 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public boolean isAwaitedAfterStop(long slide) {
+        return state.map().backups().doubts().stream()
+                .anyMatch(doubt -> doubt.subject() == stream.id() && doubt.awaited() && doubt.covers(slide));
+    }
+
+    @Override
     public long sealedThrough() {
         return state.manualClock(stream.id()).sealed();
     }

@@ -44,7 +44,7 @@ final class OwnDoubts {
         ClusterMap map = control.state().map();
         return listed().stream()
                 .filter(doubt -> doubt.from() < slide && slide <= doubt.lastResult(windowSeconds))
-                .filter(doubt -> !doubt.isAwaitedAt(map, control.bestTimeMs(), control.held()::lastEmpty))
+                .filter(doubt -> !doubt.isAwaitedAt(map, control.bestTimeMs(), control.held()::lastUnfilled))
                 .map(doubt -> new InputFlaw(
                         "",
                         new InputFlaw.Doubted(doubt.cause(), sourceOf(doubt, map), doubt.from(), endOf(doubt, map)),

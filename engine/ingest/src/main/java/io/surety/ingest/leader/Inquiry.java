@@ -95,6 +95,24 @@ public final class Inquiry {
         });
     }
 
+    /** Whether a second is not short, and has readings somewhere. A stream with little history finds no second short. */
+    void isFilled(Debts debts, double below, Consumer<Boolean> then) {
+        judge(debts, below, outcome -> {
+            if (outcome.isShort() || outcome.all().readings() > 0) {
+                then.accept(!outcome.isShort());
+            } else {
+                Roll own = outcome.own();
+                List<Integer> peers = peers(debts, own);
+                new Round(
+                                peers,
+                                peers,
+                                call(debts, LongList.of()),
+                                answers -> then.accept(sum(own, answers).readings() > 0))
+                        .start(PATIENCE_MS);
+            }
+        });
+    }
+
     /** Asks the heirs about the gaps that reach the fence before it is due, when they may have no leaders. */
     void askAhead(long nowMs) {
         long fence = machine.tenure().through();

@@ -15,6 +15,8 @@ import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.block.BlockStore;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** For one term as leader under a stream's {@code outage}, decides whether each second that is due closes or is held, and logs that. */
@@ -119,12 +121,35 @@ final class Warden {
             last++;
         }
         wakeAtMs = Long.MAX_VALUE;
-        if (last >= slide) {
-            commit(new Command.Close(last));
-        } else {
+        if (last < slide) {
             Debts debts = debtsOfOldest(slide, nowMs);
-            announceHold(debts, rolls.of(debts), 0, outage, nowMs);
+            announceHold(debts, rolls.of(debts), 0, Hold.Outlook.LACKING, outage, nowMs);
+        } else if (LongStream.rangeClosed(slide, last).anyMatch(context::isAwaitedAfterStop)) {
+            closeIfFilled(slide, last, outage, nowMs);
+        } else {
+            commit(new Command.Close(last));
         }
+    }
+
+    /**
+     * A sender's word does not show that a stop's seconds are filled, since it may have had its verdicts from disks that have
+     * gone back. So one that looks unfilled waits until its results are sure to be labelled.
+     */
+    private void closeIfFilled(long slide, long passed, Outage outage, long nowMs) {
+        busy = true;
+        Debts debts = debtsOfOldest(slide, nowMs);
+        inquiry.isFilled(debts, outage.below(), filled -> {
+            busy = false;
+            if (stopped || slide <= Math.max(store.closedThrough(), machine.lateThrough())) {
+                return;
+            }
+            if (filled || !context.isAwaitedAfterStop(slide)) {
+                commit(new Command.Close(
+                        lastWholeAfter(slide, passed, outage.below(), nowMs, (_, own) -> own.readings() > 0)));
+            } else {
+                announceHold(debts, rolls.of(debts), 0, Hold.Outlook.UNFILLED, outage, nowMs);
+            }
+        });
     }
 
     private Debts debtsOfOldest(long slide, long nowMs) {
@@ -175,12 +200,13 @@ final class Warden {
                     debts,
                     own,
                     outcome.isShort() ? own.keys().owing() + own.keys().loss().keys() : 0,
+                    wakeAtMs == Long.MAX_VALUE ? Hold.Outlook.LACKING : Hold.Outlook.SETTLING,
                     outage,
                     nowMs);
         }
     }
 
-    private void announceHold(Debts debts, Roll own, long owing, Outage outage, long nowMs) {
+    private void announceHold(Debts debts, Roll own, long owing, Hold.Outlook outlook, Outage outage, long nowMs) {
         long slide = debts.second().slide();
         SilentHold silent = machine.early().present();
         hold = new Hold(
@@ -194,7 +220,7 @@ final class Warden {
                         : silent.awaitedPast(slide - 1).size(),
                 slide * 1000 + outage.latenessMs(),
                 context.senders().behind(slide),
-                wakeAtMs == Long.MAX_VALUE);
+                outlook);
         context.holds(hold);
     }
 
@@ -250,16 +276,30 @@ final class Warden {
                         && nowMs < ledSinceMs + machine.timing().latenessMs())) {
             return slide;
         }
+        return lastWholeAfter(
+                slide,
+                due,
+                below,
+                nowMs,
+                (next, own) -> !isOnItsWay(next, own)
+                        && lastGainMs(next, own, own, below)
+                                        + machine.timetable().latenessMs(next)
+                                <= machine.clockMs());
+    }
+
+    /** The last of the seconds after one, up to a bound, that are all plainly whole and pass a test. */
+    private long lastWholeAfter(long slide, long bound, double below, long nowMs, BiPredicate<Long, Roll> mayClose) {
+        if (bound <= slide) {
+            return slide;
+        }
         Rhythms rhythms = machine.holds().habits().rhythms().copy();
         long last = slide;
-        for (long work = 0; last < due && work < MOST_WORK_A_CLOSE; last++) {
+        for (long work = 0; last < bound && work < MOST_WORK_A_CLOSE; last++) {
             rhythms.learnThrough(last, store, (_, _) -> {});
             long next = last + 1;
             Debts debts = rolls.debts(next, next, rhythms, nowMs);
             Roll own = rolls.of(debts);
-            if (isOnItsWay(next, own)
-                    || !inquiry.isPlainlyWhole(debts, own, below)
-                    || lastGainMs(next, own, own, below) + machine.timetable().latenessMs(next) > machine.clockMs()) {
+            if (!mayClose.test(next, own) || !inquiry.isPlainlyWhole(debts, own, below)) {
                 break;
             }
             work += LEAST_WORK_A_SLIDE + own.fleet().keys() + own.readings();
