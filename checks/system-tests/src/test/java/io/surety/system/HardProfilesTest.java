@@ -20,12 +20,17 @@ class HardProfilesTest {
     @Test
     void everyAnswerIsRight(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         try (Site cluster = RealCluster.start(dir)) {
-            for (Profile profile : EnumSet.range(Profile.LOCKSTEP, Profile.TEXT_KEYS)) {
+            for (Profile profile : EnumSet.range(Profile.LOCKSTEP, Profile.UNEVEN)) {
                 Settings settings = RealCluster.settings(Scenario.FLAT_OUT, profile, 3_000, 130, 200);
                 try (Site site = Site.remote(cluster.api(), settings)) {
                     assertThat(Benchmark.run(settings, site, System.out::println)
                                     .figures())
-                            .containsEntry("saved", "600000")
+                            .hasEntrySatisfying(
+                                    "saved",
+                                    saved -> assertThat(Integer.parseInt(saved))
+                                            .isBetween(
+                                                    profile.compareTo(Profile.WILD) < 0 ? 600_000 : 340_000, 600_000))
+                            .containsEntry("refused_on_time", "0")
                             .containsEntry("wrong", "0")
                             .containsEntry("not_exact", "0");
                 }

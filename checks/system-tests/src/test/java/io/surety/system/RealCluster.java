@@ -59,7 +59,8 @@ final class RealCluster {
                 Results.RowMode.CHANGES,
                 1,
                 1,
-                homes);
+                homes,
+                false);
     }
 
     /** Below the range that the kernel hands out, so that no outgoing connection takes one meanwhile. */

@@ -104,6 +104,7 @@ public final class Benchmark {
     private void describe() {
         report.put("scenario", settings.scenario());
         report.put("profile", settings.profile());
+        report.put("text_keys", settings.textKeys());
         report.put("seed", settings.seed());
         report.put("nodes", api.urls().size());
         report.put("plugs", settings.plugs());

@@ -109,8 +109,9 @@ final class Ramp {
                 MANIFEST.replace("CHEAP", sql.replace("ABOVE", "plug_median > fleet_median"))
                         .replace("COSTLY", sql.replace("ABOVE", "plug_median - fleet_median > 0")),
                 false);
-        Trace trace = Trace.of(
-                new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
+        Trace trace = Trace.of(new TraceSpec(
+                        settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond))
+                .byHome();
         Ledger ledger = new Ledger(trace, this::plugsAt);
         Tally tally = new Tally(LATENESS_SECONDS * 1000L);
         Schedule schedule = new Schedule(trace, Delivery.PROMPT, settings.batchPlugs(), startSecond, Long.MAX_VALUE);

@@ -63,8 +63,9 @@ public final class Session implements AutoCloseable {
         this.startSecond = startSecond;
         voltline = settings.voltline();
         firstEnd = startSecond - voltline.latenessSeconds() + 1;
-        Trace trace = Trace.of(
+        Trace fleet = Trace.of(
                 new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
+        Trace trace = settings.sendsByHome() ? fleet.byHome() : fleet;
         api.apply(manifest("manual"), false);
         ledger = new Ledger(trace);
         tally = new Tally(voltline.latenessSeconds() * 1000L);
@@ -185,7 +186,9 @@ public final class Session implements AutoCloseable {
     }
 
     private String manifest(String clock) {
-        return settings.protocol().payload().declaredIn(voltline.manifest(clock, settings.profile()));
+        return settings.protocol()
+                .payload()
+                .declaredIn(voltline.manifest(clock, settings.profile(), settings.textKeys()));
     }
 
     private void subscribe(Task task, long from, long first, Results.RowMode rows, Consumer<Results.Line> consumer) {

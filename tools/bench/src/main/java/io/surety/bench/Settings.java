@@ -14,6 +14,7 @@ import io.surety.workload.Profile;
  * @param subscribers to each task
  * @param connections how many nodes each subscriber listens to at once
  * @param checkedHomes at least this many homes have their rows checked
+ * @param textKeys whether the keys are VARCHAR, and are sent as their digits
  */
 public record Settings(
         Scenario scenario,
@@ -30,7 +31,8 @@ public record Settings(
         Results.RowMode rows,
         int subscribers,
         int connections,
-        int checkedHomes) {
+        int checkedHomes,
+        boolean textKeys) {
     /** How readings are sent. */
     public enum Protocol {
         NATIVE,
@@ -38,7 +40,7 @@ public record Settings(
         MQTT,
         MQTT_JSON;
 
-        boolean isMqtt() {
+        public boolean isMqtt() {
             return this == MQTT || this == MQTT_JSON;
         }
 
@@ -50,6 +52,7 @@ public record Settings(
     private static final int REPLAY_READINGS_IN_FLIGHT = 1_000_000;
 
     public Settings {
+        textKeys |= profile == Profile.TEXT_KEYS;
         require(homes >= 1 && plugs >= homes, "there must be a home, and at least as many plugs as homes");
         require(windowSeconds >= 1, "the window must be at least one second");
         require(fillSeconds >= 0, "the fill cannot be negative");
@@ -79,6 +82,11 @@ public record Settings(
 
     Delivery delivery() {
         return scenario == Scenario.BURST ? Delivery.OUTAGE : profile.delivery();
+    }
+
+    /** A home's own connection, and a silence of some homes, need parcels that hold whole homes. */
+    boolean sendsByHome() {
+        return protocol.isMqtt() || scenario == Scenario.SILENCE;
     }
 
     int homeStep() {

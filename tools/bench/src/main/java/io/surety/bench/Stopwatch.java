@@ -32,7 +32,10 @@ final class Stopwatch implements AutoCloseable {
         report.put("saved_per_s", saved / seconds, 0);
         report.put("saved_per_cpu_s", saved / usage.cpuSeconds(), 0);
         report.put("server_cores", usage.cpuSeconds() / seconds, 2);
-        report.put("sender_cores", (senderCpuSeconds() - senderBefore) / seconds, 2);
+        double senderSeconds = senderCpuSeconds() - senderBefore;
+        report.put("sender_cores", senderSeconds / seconds, 2);
+        report.put("server_ns", 1e9 * usage.cpuSeconds() / Math.max(1, saved), 0);
+        report.put("sender_ns", 1e9 * senderSeconds / Math.max(1, saved), 0);
         report.put("resident_mb", usage.residentBytes() / 1e6, 0);
     }
 

@@ -81,18 +81,17 @@ public record Voltline(
     }
 
     /** For a benchmark. With a short window it remembers no longer than that, or a large fleet would fill the disks. */
-    public String manifest(String clock, Profile profile) {
+    public String manifest(String clock, Profile profile, boolean textKeys) {
         String text = manifest(clock);
         if (windowSeconds < USUAL_REMEMBER_SECONDS) {
             int seconds = Math.max(LEAST_REMEMBER_SECONDS, windowSeconds);
             text = replace(text, "    ahead: ", "    remember: " + seconds + "s\n    ahead: ");
         }
-        return switch (profile) {
-            // This fleet shrinks by design, and a hold would wait for the plugs that have gone.
-            case SURGE -> replace(text, "outage: ", "# outage: ");
-            case TEXT_KEYS -> replace(replace(text, "home: BIGINT", "home: VARCHAR"), "plug: BIGINT", "plug: VARCHAR");
-            default -> text;
-        };
+        if (textKeys) {
+            text = replace(replace(text, "home: BIGINT", "home: VARCHAR"), "plug: BIGINT", "plug: VARCHAR");
+        }
+        // That fleet shrinks by design, and a hold would wait for the plugs that have gone.
+        return profile == Profile.SURGE ? replace(text, "outage: ", "# outage: ") : text;
     }
 
     /** The text of examples/voltline.yaml, with a max_rate in proportion to the fleet. */

@@ -10,6 +10,7 @@ import io.surety.bench.Settings;
 import io.surety.bench.Site;
 import io.surety.cli.local.ProcessCluster;
 import io.surety.client.Results;
+import io.surety.workload.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,12 +31,16 @@ import picocli.CommandLine.Parameters;
         description = "Time a scenario of Voltline's job and check every answer. The figures come last, on one line.")
 final class BenchCommand implements Callable<Integer> {
     private static final long READINGS_CHECKED_IN_FULL = 10_000_000_000L;
+    private static final int WARM_UP_READINGS = 150_000_000;
 
     @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
     private Scenario scenario = Scenario.STEADY;
 
     @Mixin
     private FleetOptions fleet = new FleetOptions();
+
+    @Option(names = "--text-keys", description = "Declare the keys as VARCHAR, and send them as about 30 digits.")
+    private boolean textKeys;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
     private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -56,7 +61,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--fill",
             paramLabel = "SECONDS",
-            description = "Seconds of history to replay first. Default: the window; none for replay.")
+            description =
+                    "Seconds of history to replay first. Default: the window, and a warm-up for flat-out; none for replay.")
     private @Nullable Integer fill;
 
     @Option(
@@ -109,6 +115,12 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Start the nodes with TLS and tokens.")
     private boolean tls;
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "Start the nodes with this `surety`, such as another release's. Default: this one.")
+    private @Nullable Path launcher;
+
     @Option(names = "--node-count", paramLabel = "N", description = "Nodes to start. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 3;
 
@@ -157,6 +169,12 @@ final class BenchCommand implements Callable<Integer> {
         if (plot != null && scenario != Scenario.RAMP) {
             throw new IllegalArgumentException("only ramp draws a plot");
         }
+        if (textKeys && (scenario == Scenario.RAMP || scenario == Scenario.EXAMPLES)) {
+            throw new IllegalArgumentException(scenario + " takes no --text-keys");
+        }
+        if (launcher != null && urls != null) {
+            throw new IllegalArgumentException("--launcher starts nodes, so it takes no --nodes");
+        }
         if (scenario == Scenario.EXAMPLES) {
             return runExamples();
         }
@@ -201,7 +219,10 @@ final class BenchCommand implements Callable<Integer> {
         if (scenario == Scenario.PAIRS && redundancy.survive() < 2) {
             throw new IllegalArgumentException("pairs needs --node-count 7, or five nodes and --survive 2");
         }
-        Site site = Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls);
+        List<String> surety = launcher == null
+                ? ProcessCluster.suretyCommand()
+                : List.of(launcher.toAbsolutePath().toString());
+        Site site = Site.local(surety, dir, nodeCount, port, nodeCores, keep, tls);
         if (!redundancy.equals(Redundancy.usualFor(nodeCount))) {
             SurviveCommand.change(site.api(), redundancy, Progress::logWithTime);
         }
@@ -211,25 +232,44 @@ final class BenchCommand implements Callable<Integer> {
     private Settings settings(Scenario played) {
         int faultCount = Objects.requireNonNullElse(faults, scenario.defaultFaults());
         int timedSeconds = Objects.requireNonNullElse(seconds, scenario.defaultSeconds());
-        int fillSeconds = Objects.requireNonNullElse(fill, scenario == Scenario.REPLAY ? 0 : windowSeconds);
+        int fillSeconds = Objects.requireNonNullElse(fill, usualFill());
         double readings = fleet.plugs * ((double) fillSeconds + timedSeconds);
         int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
+        Settings.Protocol sentBy = Objects.requireNonNullElse(
+                protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : Settings.Protocol.NATIVE);
         return new Settings(
                 played,
                 seed,
-                fleet.profile,
+                fleet.profileOr(usualProfile(sentBy)),
                 fleet.homes(),
                 fleet.plugs,
                 windowSeconds,
                 fillSeconds,
                 timedSeconds,
                 faultCount,
-                Objects.requireNonNullElse(
-                        protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : Settings.Protocol.NATIVE),
+                sentBy,
                 fleet.batchPlugs,
                 rows,
                 subscribers,
                 Objects.requireNonNullElse(connections, scenario == Scenario.PAIRS ? 3 : faultCount > 0 ? 2 : 1),
-                Objects.requireNonNullElse(checkedHomes, affordableHomes));
+                Objects.requireNonNullElse(checkedHomes, affordableHomes),
+                textKeys);
+    }
+
+    /** Flat out, the nodes go on past a full window until they have compiled what expires it. */
+    private int usualFill() {
+        return switch (scenario) {
+            case REPLAY -> 0;
+            case FLAT_OUT -> windowSeconds + Math.clamp(WARM_UP_READINGS / Math.max(1, fleet.plugs), 30, 600);
+            default -> windowSeconds;
+        };
+    }
+
+    /** Scenarios that make one thing hard leave the rest tidy. */
+    private Profile usualProfile(Settings.Protocol sentBy) {
+        return switch (scenario) {
+            case BURST, SILENCE, RECONNECT, SKEW, SKEW_FIXED, REPLAY, RAMP, EXAMPLES -> Profile.MOVING;
+            default -> sentBy.isMqtt() ? Profile.MOVING : Profile.WILD;
+        };
     }
 }

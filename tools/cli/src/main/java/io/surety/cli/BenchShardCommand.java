@@ -3,6 +3,7 @@ package io.surety.cli;
 import io.surety.bench.shard.Plan;
 import io.surety.bench.shard.ShardRecord;
 import io.surety.bench.shard.ShardRun;
+import io.surety.workload.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +108,7 @@ final class BenchShardCommand implements Callable<Integer> {
         int daySeconds = Objects.requireNonNullElse(day, 2 * windowSeconds);
         Plan plan = new Plan(
                 seed,
-                fleet.profile,
+                fleet.profileOr(Profile.MOVING),
                 fleet.homes(),
                 fleet.plugs,
                 fleet.batchPlugs,

@@ -18,14 +18,18 @@ final class FleetOptions {
     @Option(
             names = "--profile",
             paramLabel = "NAME",
-            description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    Profile profile = Profile.MOVING;
+            description = "One of ${COMPLETION-CANDIDATES}. Default: moving, but wild for bench's main scenarios.")
+    private @Nullable Profile profile;
 
     @Option(
             names = "--batch",
             paramLabel = "N",
             description = "Plugs whose readings are sent together. Default: ${DEFAULT-VALUE}.")
     int batchPlugs = 2000;
+
+    Profile profileOr(Profile usual) {
+        return profile != null ? profile : usual;
+    }
 
     int homes() {
         return homes != null ? homes : (int) Math.ceilDiv((long) plugs * VOLTLINE_HOMES, VOLTLINE_PLUGS);

@@ -14,6 +14,7 @@ import io.surety.workload.ExampleStream;
 import io.surety.workload.GridTrace;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
+import io.surety.workload.Profile;
 import io.surety.workload.Schedule;
 import io.surety.workload.Silence;
 import io.surety.workload.TextFormat;
@@ -112,11 +113,12 @@ final class GenerateCommand implements Callable<Integer> {
         long first = Objects.requireNonNullElse(
                 start, accelerated && seconds != null ? now - seconds - ACCELERATED_ENDS_AGO_SECONDS : now + 1);
         long end = seconds == null ? Long.MAX_VALUE : Math.addExact(first, seconds);
-        TraceSpec spec = new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first, true);
-        Trace trace = aligned ? Trace.alignedShard(spec, shard, shards) : Trace.shard(spec, shard, shards);
+        TraceSpec spec = new TraceSpec(seed, fleet.profileOr(Profile.MOVING), fleet.homes(), fleet.plugs, first, true);
+        Trace part = aligned ? Trace.alignedShard(spec, shard, shards) : Trace.shard(spec, shard, shards);
+        Trace trace = silence == null ? part : part.byHome();
         // A live shard that starts after the others joins their trace at the present.
         long from = accelerated ? first : Math.max(first, now + 1);
-        Schedule schedule = new Schedule(trace, fleet.profile.delivery(), fleet.batchPlugs, from, end);
+        Schedule schedule = new Schedule(trace, spec.profile().delivery(), fleet.batchPlugs, from, end);
         if (silence != null) {
             schedule.add(new Silence(first + SILENCE_AFTER_SECONDS, silence));
         }

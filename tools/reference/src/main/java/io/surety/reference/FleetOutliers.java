@@ -83,15 +83,16 @@ public final class FleetOutliers {
         int[] plugs = new int[results];
         int[] countByLevel = new int[levelCount];
         for (int plug = fleet.firstPlug(home); plug < fleet.firstPlug(home + 1); plug++) {
-            int[] levels = histories.levels(plug);
+            History history = histories.of(plug);
             for (int series = 0; series < above.length; series++) {
-                replay(levels, thresholdLevels[series], countByLevel, above[series], plugs, series == 0 ? 1 : 0);
+                replay(history, thresholdLevels[series], countByLevel, above[series], plugs, series == 0 ? 1 : 0);
             }
         }
         rows.accept(home, above, plugs);
     }
 
-    private void replay(int[] levels, int[] thresholds, int[] countByLevel, int[] above, int[] plugs, int plugWeight) {
+    private void replay(
+            History history, int[] thresholds, int[] countByLevel, int[] above, int[] plugs, int plugWeight) {
         Arrays.fill(countByLevel, 0);
         int oldest = 0;
         int next = 0;
@@ -100,19 +101,15 @@ public final class FleetOutliers {
         int atMostCut = 0;
         for (int result = 0; result < results; result++) {
             long end = firstEnd + result - firstSecond;
-            for (; next < end; next++) {
-                if (levels[next] != SavedLoads.NONE) {
-                    countByLevel[levels[next]]++;
-                    count++;
-                    atMostCut += levels[next] <= cut ? 1 : 0;
-                }
+            for (; next < history.countBefore(end); next++) {
+                countByLevel[history.levels[next]]++;
+                count++;
+                atMostCut += history.levels[next] <= cut ? 1 : 0;
             }
-            for (; oldest < end - windowSeconds; oldest++) {
-                if (levels[oldest] != SavedLoads.NONE) {
-                    countByLevel[levels[oldest]]--;
-                    count--;
-                    atMostCut -= levels[oldest] <= cut ? 1 : 0;
-                }
+            for (; oldest < history.countBefore(end - windowSeconds); oldest++) {
+                countByLevel[history.levels[oldest]]--;
+                count--;
+                atMostCut -= history.levels[oldest] <= cut ? 1 : 0;
             }
             while (cut < thresholds[result]) {
                 atMostCut += countByLevel[++cut];
@@ -126,25 +123,46 @@ public final class FleetOutliers {
         }
     }
 
-    /** Plugs' levels second by second, fetched for several plugs at once because the fleet is cheaper to ask that way. */
+    /** The levels of a plug's readings, oldest first. */
+    private final class History {
+        private final int[] countThrough = new int[seconds];
+        private int[] levels = new int[seconds + 1];
+        private int count;
+
+        void add(int level) {
+            levels = count < levels.length ? levels : Arrays.copyOf(levels, 2 * count);
+            levels[count++] = level;
+        }
+
+        /** Seconds count from the first that matters. */
+        int countBefore(long second) {
+            return second <= 0 ? 0 : countThrough[(int) second - 1];
+        }
+    }
+
+    /** Fetches several plugs' histories at once, because the fleet is cheaper to ask that way. */
     private final class Histories {
         private final int endPlug;
         private int fromPlug;
-        private int[][] chunk = {};
+        private History[] chunk = {};
 
         Histories(int endPlug) {
             this.endPlug = endPlug;
         }
 
-        int[] levels(int plug) {
+        History of(int plug) {
             if (plug >= fromPlug + chunk.length) {
-                int[] loads = new int[Math.min(endPlug - plug, Math.max(16, LOADS_PER_CHUNK / (seconds + 1)))];
                 fromPlug = plug;
-                chunk = new int[loads.length][seconds];
+                chunk = new History[Math.min(endPlug - plug, Math.max(16, LOADS_PER_CHUNK / (seconds + 1)))];
+                Arrays.setAll(chunk, _ -> new History());
                 for (int second = 0; second < seconds; second++) {
-                    fleet.loads(firstSecond + second, plug, plug + loads.length, loads);
-                    for (int i = 0; i < loads.length; i++) {
-                        chunk[i][second] = loads[i] == SavedLoads.NONE ? SavedLoads.NONE : levelOfLoad[loads[i]];
+                    fleet.visit(
+                            firstSecond + second,
+                            plug,
+                            plug + chunk.length,
+                            (each, load) -> chunk[each - plug].add(levelOfLoad[load]));
+                    for (History history : chunk) {
+                        history.countThrough[second] = history.count;
                     }
                 }
             }

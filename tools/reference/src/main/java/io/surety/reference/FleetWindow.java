@@ -103,28 +103,24 @@ public final class FleetWindow {
         private final long[] byLoad = new long[fleet.maxLoad() + 1];
         private final long[] byBand = new long[(fleet.maxLoad() >> BAND_BITS) + 1];
         private final int fromPlug;
-        private final int[] loads;
+        private final int toPlug;
         private long total;
         private long newest;
 
         Part(int fromPlug, int toPlug) {
             this.fromPlug = fromPlug;
-            loads = new int[toPlug - fromPlug];
+            this.toPlug = toPlug;
         }
 
         void count(long fromSecond, long toSecond, int sign) {
             for (long second = fromSecond; second < toSecond; second++) {
-                fleet.loads(second, fromPlug, fromPlug + loads.length, loads);
-                long present = 0;
-                for (int load : loads) {
-                    if (load != SavedLoads.NONE) {
-                        byLoad[load] += sign;
-                        byBand[load >> BAND_BITS] += sign;
-                        present++;
-                    }
-                }
-                total += sign * present;
-                newest = present;
+                newest = 0;
+                fleet.visit(second, fromPlug, toPlug, (_, load) -> {
+                    byLoad[load] += sign;
+                    byBand[load >> BAND_BITS] += sign;
+                    newest++;
+                });
+                total += sign * newest;
             }
         }
     }

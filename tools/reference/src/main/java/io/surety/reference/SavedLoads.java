@@ -1,12 +1,15 @@
 package io.surety.reference;
 
 /**
- * The saved readings of a fleet that is too large to hold: at most one for each plug and second. Plugs are numbered
- * from 0, home by home. Many threads ask for the same readings, repeatedly and in any order.
+ * The saved readings of a fleet that is too large to hold. Plugs are numbered from 0, home by home. Many threads ask
+ * for the same readings, repeatedly and in any order.
  */
 public interface SavedLoads {
-    /** In place of a load: nothing is saved for that plug and second. */
-    int NONE = -1;
+    /** Is given one reading at a time. */
+    @FunctionalInterface
+    interface Visitor {
+        void visit(int plug, int load);
+    }
 
     int homeCount();
 
@@ -19,6 +22,6 @@ public interface SavedLoads {
     /** Loads lie between 0 and this. The checker keeps tables of that length. */
     int maxLoad();
 
-    /** Writes the loads of plugs [fromPlug, toPlug) to the start of {@code into}. */
-    void loads(long second, int fromPlug, int toPlug, int[] into);
+    /** Every reading that plugs [fromPlug, toPlug) have in that second. */
+    void visit(long second, int fromPlug, int toPlug, Visitor visitor);
 }

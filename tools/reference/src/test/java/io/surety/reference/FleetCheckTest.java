@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FleetCheckTest {
     private static final long START = 1_000;
 
-    private record Fleet(int[] firstPlugs, int[][] loadsBySecond, int maxLoad, StreamModel model)
+    private record Fleet(int[] firstPlugs, int[][][] loadsBySecond, int maxLoad, StreamModel model)
             implements SavedLoads {
         static Fleet random(SplittableRandom random, int homes, int seconds) {
             int[] firstPlugs = new int[homes + 1];
@@ -24,15 +24,16 @@ class FleetCheckTest {
             for (int home = 0; home < homes; home++) {
                 firstPlugs[home + 1] = firstPlugs[home] + random.nextInt(1, 6);
             }
-            Fleet fleet = new Fleet(firstPlugs, new int[seconds][firstPlugs[homes]], maxLoad, new StreamModel(0));
+            Fleet fleet = new Fleet(firstPlugs, new int[seconds][firstPlugs[homes]][], maxLoad, new StreamModel(0));
             for (int second = 0; second < seconds; second++) {
                 double silent = random.nextDouble(1.4);
                 for (int home = 0; home < homes; home++) {
                     for (int plug = firstPlugs[home]; plug < firstPlugs[home + 1]; plug++) {
-                        int load = random.nextDouble() < silent ? NONE : random.nextInt(maxLoad + 1);
-                        fleet.loadsBySecond[second][plug] = load;
-                        if (load != NONE) {
-                            fleet.model.save(Reading.of(home, plug, (START + second) * 1000, load));
+                        int count = random.nextDouble() < silent ? 0 : plug % 4 == 0 ? random.nextInt(1, 6) : 1;
+                        int[] loads = random.ints(count, 0, maxLoad + 1).toArray();
+                        fleet.loadsBySecond[second][plug] = loads;
+                        for (int ms = 0; ms < count; ms++) {
+                            fleet.model.save(Reading.of(home, plug, (START + second) * 1000 + ms, loads[ms]));
                         }
                     }
                 }
@@ -56,8 +57,12 @@ class FleetCheckTest {
         }
 
         @Override
-        public void loads(long second, int fromPlug, int toPlug, int[] into) {
-            System.arraycopy(loadsBySecond[(int) (second - START)], fromPlug, into, 0, toPlug - fromPlug);
+        public void visit(long second, int fromPlug, int toPlug, Visitor visitor) {
+            for (int plug = fromPlug; plug < toPlug; plug++) {
+                for (int load : loadsBySecond[(int) (second - START)][plug]) {
+                    visitor.visit(plug, load);
+                }
+            }
         }
     }
 

@@ -36,7 +36,9 @@ record Demand(int onShare, int scale, int specialShare, int specialMilliwatts) {
             case LOCKSTEP -> new Demand(on, scale, ALL, (int) (500_000 + 400_000 * swing));
             case FLIP -> new Demand(on, scale, share(Math.floorDiv(elapsed, 7) % 2 == 0 ? 0.4 : 0.6), 1_800_000);
             case CROWD -> new Demand(on, scale, share(1.0 / 3), 3_000);
-            case MOVING, HUGE_HOMES, CHURN, OUTAGE, MESSY, SHUFFLED, TEXT_KEYS -> new Demand(on, scale, 0, 0);
+            case SWITCH -> new Demand(on, scale, share(0.8), 0);
+            case MOVING, HUGE_HOMES, CHURN, OUTAGE, MESSY, SHUFFLED, TEXT_KEYS, WILD, UNEVEN ->
+                new Demand(on, scale, 0, 0);
         };
     }
 

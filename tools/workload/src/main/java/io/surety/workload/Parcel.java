@@ -1,7 +1,7 @@
 package io.surety.workload;
 
 /**
- * One second's readings of plugs [fromPlug, toPlug), which are sent together.
+ * One second's readings of the plugs at places [fromPlug, toPlug) of its sending order, which are sent together.
  *
  * @param dueMs when they are sent, in epoch milliseconds
  * @param resend whether another parcel holds the same readings and is due earlier

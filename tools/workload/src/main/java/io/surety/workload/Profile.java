@@ -2,7 +2,7 @@ package io.surety.workload;
 
 import java.util.Locale;
 
-/** A kind of trace. From DRIFT on, each is MOVING with one thing made hard. */
+/** A kind of trace. From DRIFT to SWITCH, each is MOVING with one thing made hard. */
 public enum Profile {
     /** Shaped like real plugs: over half of the readings are 0, so the global median is too, and seconds are skipped. */
     REALISTIC,
@@ -33,13 +33,19 @@ public enum Profile {
     /** Each batch has its rows in a new order every second. */
     SHUFFLED,
     /** For a stream whose keys are VARCHAR. They are sent as their digits, about 30 in all. */
-    TEXT_KEYS;
+    TEXT_KEYS,
+    /** Four plugs in five change sides of the median together, every 23 s, and later so do their own medians. */
+    SWITCH,
+    /** MESSY and CHURN together, with jittered times, and a new order of the whole fleet every second. */
+    WILD,
+    /** Plugs report every 20 ms to every minute, or on change, in a new order of the whole fleet every second. */
+    UNEVEN;
 
     /** How this profile is sent, unless the sender chooses otherwise. */
     public Delivery delivery() {
         return switch (this) {
             case OUTAGE -> Delivery.OUTAGE;
-            case MESSY -> Delivery.MESSY;
+            case MESSY, WILD -> Delivery.MESSY;
             default -> Delivery.PROMPT;
         };
     }

@@ -6,11 +6,18 @@ import io.surety.protocol.Routing;
 import java.util.stream.IntStream;
 
 /**
- * The readings of a fleet, or of some of its homes: at most one for each plug and second, each a pure function of the
- * spec, the plug and the second. Homes and plugs are numbered from 0 within this part of the fleet, and a home's plugs
+ * The readings of a fleet, or of some of its homes, each a pure function of the spec, the plug and the second. Only
+ * {@link Profile#UNEVEN} has more than one for a plug and second. Homes and plugs are numbered from 0 within this part of the fleet, and a home's plugs
  * are adjacent. Seconds are epoch seconds. Immutable.
  */
 public final class Trace {
+    /** Is given readings, plug by plug. */
+    @FunctionalInterface
+    public interface Visitor {
+        /** The number names the reading among those of its second, and ascends. */
+        void visit(int plug, int number, int load);
+    }
+
     /** In place of a load: the plug has no reading in that second. */
     public static final int SILENT = -1;
 
@@ -19,23 +26,21 @@ public final class Trace {
 
     public static final int MAX_SHARDS = 1000;
 
-    private static final int ALWAYS_ON = Demand.share(0.37);
-    private static final int EVER_ON = Demand.share(0.71);
-    private static final int STANDBY = Demand.share(0.063);
-    private static final int HOT_RANGE_MILLIWATTS = 500;
-    /** The sum of two bytes has a deviation of 104.5, which this makes 5% of {@link Demand#ALL}. */
-    private static final int NOISE_GAIN = 31;
+    // A plug's words lie together, so that a plug taken out of order costs one cache miss.
+    private static final int SEED = 0;
+    private static final int HOME_ID = 1;
+    private static final int RATED_AND_ID = 2;
+    private static final int WORDS = 3;
 
     private final TraceSpec spec;
     private final Profile profile;
     private final long demandSeed;
     private final int[] firstPlugs;
-    private final long[] homeIds;
-    private final long[] plugIds;
-    /** A plug's seed. Its low 16 bits also pick its habit, and the next 16 whether a profile takes it over. */
-    private final long[] plugSeeds;
+    private final long[] words;
+    private final boolean mixed;
 
-    private final int[] ratedMilliwatts;
+    /** By plug, the number of its first reading in a second. Empty if that is the plug's own number. */
+    private final int[] firstNumbers;
 
     /** Takes the homes' numbers in the whole fleet, ascending. */
     private Trace(TraceSpec spec, int[] homes) {
@@ -50,22 +55,34 @@ public final class Trace {
             firstPlugs[home + 1] = firstPlugs[home] + sizes.firstPlug(homes[home] + 1) - plugsBefore[home];
         }
         int plugs = firstPlugs[homes.length];
-        homeIds = new long[plugs];
-        plugIds = new long[plugs];
-        plugSeeds = new long[plugs];
-        ratedMilliwatts = new int[plugs];
+        words = new long[Math.multiplyExact(WORDS, plugs)];
         for (int home = 0; home < homeCount(); home++) {
             long homeId = idOfHome(spec, homes[home]);
             for (int plug = firstPlugs[home]; plug < firstPlugs[home + 1]; plug++) {
                 long seed = Dice.roll(homeId, plug - firstPlugs[home]);
-                homeIds[plug] = homeId;
                 // An odd multiplier is one-to-one on 32 bits, so these serial numbers are distinct.
                 int fleetPlug = plugsBefore[home] + plug - firstPlugs[home];
-                plugIds[plug] = Integer.toUnsignedLong((fleetPlug + (int) demandSeed) * 0x9E3779B1);
-                plugSeeds[plug] = seed;
-                ratedMilliwatts[plug] = ratedMilliwatts(seed);
+                long plugId = Integer.toUnsignedLong((fleetPlug + (int) demandSeed) * 0x9E3779B1);
+                words[WORDS * plug + SEED] = seed;
+                words[WORDS * plug + HOME_ID] = homeId;
+                words[WORDS * plug + RATED_AND_ID] = (long) Loads.ratedMilliwatts(seed) << 32 | plugId;
             }
         }
+        mixed = profile == Profile.WILD || profile == Profile.UNEVEN;
+        firstNumbers = new int[profile == Profile.UNEVEN ? plugs + 1 : 0];
+        for (int plug = 1; plug < firstNumbers.length; plug++) {
+            firstNumbers[plug] = firstNumbers[plug - 1] + Cadence.mostInASecond(seed(plug - 1));
+        }
+    }
+
+    private Trace(Trace mixedUp) {
+        spec = mixedUp.spec;
+        profile = mixedUp.profile;
+        demandSeed = mixedUp.demandSeed;
+        firstPlugs = mixedUp.firstPlugs;
+        words = mixedUp.words;
+        firstNumbers = mixedUp.firstNumbers;
+        mixed = false;
     }
 
     public static Trace of(TraceSpec spec) {
@@ -108,6 +125,11 @@ public final class Trace {
         return new Trace(spec, new int[] {home});
     }
 
+    /** The same readings, for a sender that needs each parcel to hold the plugs whose numbers are its places. */
+    public Trace byHome() {
+        return new Trace(this);
+    }
+
     public TraceSpec spec() {
         return spec;
     }
@@ -117,7 +139,7 @@ public final class Trace {
     }
 
     public int plugCount() {
-        return plugIds.length;
+        return words.length / WORDS;
     }
 
     /** The first plug of a home, or the plug count for the home after the last. */
@@ -127,73 +149,143 @@ public final class Trace {
 
     /** The id of the home that a plug is in. */
     public long homeId(int plug) {
-        return homeIds[plug];
+        return words[WORDS * plug + HOME_ID];
     }
 
     public long plugId(int plug) {
-        return plugIds[plug];
+        return words[WORDS * plug + RATED_AND_ID] & 0xFFFFFFFFL;
     }
 
-    /** The time on a plug's reading of that second. */
+    /** The time on a plug's first reading of that second. */
     public long timeMs(int plug, long second) {
-        return second * 1000 + (profile == Profile.MESSY ? Math.floorMod(plugSeeds[plug] >> 20, 1000) : 0);
+        return second * 1000 + loadsIn(second).firstMs(seed(plug));
     }
 
-    /** A load in milliwatts, or {@link #SILENT}. For many plugs, {@link #loads} is faster. */
+    /** The load of a plug's first reading in milliwatts, or {@link #SILENT}. For many plugs, {@link #loads} is faster. */
     public int load(int plug, long second) {
-        int[] load = new int[1];
-        loads(second, plug, plug + 1, load);
-        return load[0];
+        return loadsIn(second).first(seed(plug), rated(plug), homeId(plug));
     }
 
-    /** Writes the loads of plugs [fromPlug, toPlug) to the start of {@code into}. */
+    /** Writes the first loads of plugs [fromPlug, toPlug) to the start of {@code into}. */
     public void loads(long second, int fromPlug, int toPlug, int[] into) {
-        long elapsed = second - spec.startSecond();
-        Demand demand = Demand.at(profile, demandSeed, elapsed);
+        Loads loads = loadsIn(second);
         for (int plug = fromPlug; plug < toPlug; plug++) {
-            into[plug - fromPlug] = ordinaryLoad(plug, elapsed, demand);
+            into[plug - fromPlug] = loads.first(seed(plug), rated(plug), homeId(plug));
         }
-        if (profile != Profile.MOVING) {
-            for (int plug = fromPlug; plug < toPlug; plug++) {
-                into[plug - fromPlug] = profiledLoad(plug, elapsed, demand, into[plug - fromPlug]);
+    }
+
+    /** Every reading of plugs [fromPlug, toPlug) in that second. */
+    public void visit(long second, int fromPlug, int toPlug, Visitor visitor) {
+        Loads loads = loadsIn(second);
+        for (int plug = fromPlug; plug < toPlug; plug++) {
+            int first = loads.first(seed(plug), rated(plug), homeId(plug));
+            if (first != SILENT) {
+                visitor.visit(plug, firstNumber(plug), first);
+                for (int later = 1, count = loads.count(seed(plug)); later < count; later++) {
+                    visitor.visit(plug, firstNumber(plug) + later, loads.later(seed(plug), rated(plug), later));
+                }
             }
         }
     }
 
-    /** Adds a row for each of those plugs that is not silent to a batch laid out as {@link PlugStream}. */
-    public void addReadings(long second, int fromPlug, int toPlug, ReadingBatch batch) {
-        int[] loads = new int[toPlug - fromPlug];
-        loads(second, fromPlug, toPlug, loads);
+    /** The {@link Visitor}'s number for a plug's first reading in any second. Its later ones follow. */
+    public int firstNumber(int plug) {
+        return firstNumbers.length == 0 ? plug : firstNumbers[plug];
+    }
+
+    /**
+     * Adds the readings of the plugs at places [from, to) of the second's {@link #sendingOrder} to a batch laid out as
+     * {@link PlugStream}. A plug's rows are adjacent, and oldest first.
+     *
+     * @return an array that starts with the plug of each row that was added
+     */
+    public int[] addReadings(long second, int from, int to, ReadingBatch batch) {
+        int[] order = sendingOrder(second, from, to);
         int first = batch.size();
-        batch.resize(first + loads.length);
+        batch.resize(first + order.length);
         long[] times = batch.longs(PlugStream.TIME);
         long[] homes = batch.longs(PlugStream.HOME);
         long[] plugs = batch.longs(PlugStream.PLUG);
         long[] values = batch.longs(PlugStream.LOAD);
-        int[] order = profile == Profile.SHUFFLED ? sendingOrder(second, fromPlug, toPlug) : null;
+        // A loop that only fetches lets the cache misses overlap.
+        for (int at = 0; at < order.length; at++) {
+            times[first + at] = words[WORDS * order[at] + SEED];
+            homes[first + at] = words[WORDS * order[at] + HOME_ID];
+            plugs[first + at] = words[WORDS * order[at] + RATED_AND_ID];
+        }
+        Loads loads = loadsIn(second);
         int row = first;
-        for (int at = 0; at < loads.length; at++) {
-            int plug = order == null ? fromPlug + at : order[at];
-            if (loads[plug - fromPlug] != SILENT) {
-                times[row] = timeMs(plug, second);
-                homes[row] = homeIds[plug];
-                plugs[row] = plugIds[plug];
-                values[row++] = loads[plug - fromPlug];
-            }
+        for (int at = first; at < first + order.length; at++) {
+            long seed = times[at];
+            int load = loads.first(seed, (int) (plugs[at] >>> 32), homes[at]);
+            times[row] = second * 1000 + loads.firstMs(seed);
+            homes[row] = homes[at];
+            plugs[row] = plugs[at] & 0xFFFFFFFFL;
+            values[row] = load;
+            order[row - first] = order[at - first];
+            row += ~load >>> 31;
         }
         batch.truncate(row);
+        return profile == Profile.UNEVEN ? addLaterReadings(loads, order, first, batch) : order;
     }
 
-    /** Those plugs, silent ones too, in the order in which {@link #addReadings} takes them. */
-    public int[] sendingOrder(long second, int fromPlug, int toPlug) {
-        int[] plugs = new int[toPlug - fromPlug];
-        long seed = Dice.roll(demandSeed + fromPlug, second - spec.startSecond());
+    /** The plugs, silent ones too, at places [from, to). Only with a profile that mixes the fleet are they other plugs. */
+    public int[] sendingOrder(long second, int from, int to) {
+        int[] plugs = new int[to - from];
+        long elapsed = second - spec.startSecond();
+        if (mixed) {
+            Shuffle fleet = new Shuffle(plugCount(), Dice.roll(~demandSeed, elapsed));
+            for (int at = 0; at < plugs.length; at++) {
+                plugs[at] = fleet.at(from + at);
+            }
+            return plugs;
+        }
+        long seed = Dice.roll(demandSeed + from, elapsed);
         for (int at = 0; at < plugs.length; at++) {
             int place = profile == Profile.SHUFFLED ? Math.floorMod(Dice.roll(seed, at), at + 1) : at;
             plugs[at] = plugs[place];
-            plugs[place] = fromPlug + at;
+            plugs[place] = from + at;
         }
         return plugs;
+    }
+
+    /** Spreads the rows from {@code first} on, last first, to make room for each plug's later readings. */
+    private int[] addLaterReadings(Loads loads, int[] plugOfRow, int first, ReadingBatch batch) {
+        int[] counts = new int[batch.size() - first];
+        int rows = 0;
+        for (int at = 0; at < counts.length; at++) {
+            counts[at] = loads.count(seed(plugOfRow[at]));
+            rows += counts[at];
+        }
+        int[] spread = new int[rows];
+        batch.resize(first + rows);
+        long[] times = batch.longs(PlugStream.TIME);
+        long[] homes = batch.longs(PlugStream.HOME);
+        long[] plugs = batch.longs(PlugStream.PLUG);
+        long[] values = batch.longs(PlugStream.LOAD);
+        for (int at = counts.length - 1; at >= 0; at--) {
+            int plug = plugOfRow[at];
+            for (int number = counts[at] - 1; number >= 0; number--) {
+                spread[--rows] = plug;
+                times[first + rows] = times[first + at] + (long) number * Cadence.periodMs(seed(plug));
+                homes[first + rows] = homes[first + at];
+                plugs[first + rows] = plugs[first + at];
+                values[first + rows] = number == 0 ? values[first + at] : loads.later(seed(plug), rated(plug), number);
+            }
+        }
+        return spread;
+    }
+
+    private Loads loadsIn(long second) {
+        return new Loads(profile, demandSeed, second - spec.startSecond());
+    }
+
+    private long seed(int plug) {
+        return words[WORDS * plug + SEED];
+    }
+
+    private int rated(int plug) {
+        return (int) (words[WORDS * plug + RATED_AND_ID] >>> 32);
     }
 
     private static long idOfHome(TraceSpec spec, int home) {
@@ -201,53 +293,5 @@ public final class Trace {
         long id = Dice.roll(seed, home);
         // The low 32 bits are distinct, as a plug's serial number is, and the next 21 are random.
         return spec.shortIds() ? ((id >>> 43) << 32) | Integer.toUnsignedLong((home + (int) seed) * 0x9E3779B1) : id;
-    }
-
-    private static int ratedMilliwatts(long seed) {
-        int habit = (int) seed & 0xFFFF;
-        if (habit >= EVER_ON) {
-            return 0;
-        }
-        double watts = habit < STANDBY ? 0.3 + 3 * Dice.uniform(seed, -1) : Dice.logNormal(seed, -1, 3.4, 1.3);
-        return (int) Math.min(1000 * watts, MAX_LOAD / 2);
-    }
-
-    /** Free of branches, which no processor could predict here. */
-    private int ordinaryLoad(int plug, long elapsed, Demand demand) {
-        long seed = plugSeeds[plug];
-        int habit = (int) seed & 0xFFFF;
-        int on = ((habit - ALWAYS_ON) | (spellLot(seed, elapsed, 5) - demand.onShare())) >> 31;
-        long noise = Dice.roll(seed, elapsed);
-        long factor = Demand.ALL + ((noise & 0xFF) + ((noise >>> 8) & 0xFF) - 255) * NOISE_GAIN;
-        return (int) ((ratedMilliwatts[plug] * factor * demand.scale()) >>> 32) & on;
-    }
-
-    private int profiledLoad(int plug, long elapsed, Demand demand, int load) {
-        long seed = plugSeeds[plug];
-        boolean special = ((int) seed >>> 16) < demand.specialShare();
-        int lot = (int) (Dice.roll(seed, elapsed) >>> 48);
-        return switch (profile) {
-            // Three plugs in four skip up to a tenth of their seconds.
-            case REALISTIC, MESSY -> lot < ((seed >>> 32) & 3) * (Demand.ALL / 30) ? SILENT : load;
-            case DRIFT -> special ? demand.specialMilliwatts() + load / 2 : Math.min(load, 1_000_000);
-            case HOT_RANGE -> special ? demand.specialMilliwatts() + lot % HOT_RANGE_MILLIWATTS : load;
-            case ONE_VALUE -> special ? demand.specialMilliwatts() : load;
-            case SURGE -> special ? SILENT : load;
-            case CHURN ->
-                spellLot(Long.reverse(seed), elapsed, 4) < Demand.ALL / 4
-                                || spellLot(homeIds[plug], elapsed, 6) < Demand.ALL / 10
-                        ? SILENT
-                        : load;
-            case LOCKSTEP -> demand.specialMilliwatts() + lot % 10_000;
-            case FLIP -> (special ? demand.specialMilliwatts() : 3_000) + lot % 1_000;
-            case CROWD -> special ? demand.specialMilliwatts() + lot % 8 : load;
-            case MOVING, HUGE_HOMES, OUTAGE, SHUFFLED, TEXT_KEYS -> load;
-        };
-    }
-
-    /** A number below 2^16 that holds for a spell of 2^shortest to 2^(shortest + 7) seconds, as the seed picks. */
-    private static int spellLot(long seed, long elapsed, int shortest) {
-        long spell = (elapsed + (seed >>> 48)) >> (shortest + ((int) (seed >>> 40) & 7));
-        return (int) (Dice.roll(~seed, spell) >>> 48);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.surety.protocol.HashRange;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceTest {
     private static final long START = 1_800_000_000L;
@@ -126,6 +128,62 @@ class TraceTest {
                 .isNotEqualTo(shuffled.sendingOrder(START + 1, 100, 200));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 64, 1_000, 20_011})
+    void aWildFleetComesInANewOrderEverySecond(int plugs) {
+        Trace trace = Trace.of(new TraceSpec(1, Profile.WILD, 1, plugs, START));
+        int[] inOrder = IntStream.range(0, plugs).toArray();
+        int[] order = trace.sendingOrder(START, 0, plugs);
+        int[] next = trace.sendingOrder(START + 1, 0, plugs);
+        assertThat(IntStream.of(order).sorted().toArray()).isEqualTo(inOrder);
+        assertThat(trace.byHome().sendingOrder(START, 0, plugs)).isEqualTo(inOrder);
+        int[] follower = new int[plugs];
+        IntStream.range(1, plugs).forEach(at -> follower[order[at - 1]] = order[at]);
+        assertThat(IntStream.range(1, plugs).filter(at -> follower[next[at - 1]] == next[at]))
+                .hasSizeLessThan(8);
+        assertThat(IntStream.range(1, plugs).filter(at -> Math.abs(next[at] - next[at - 1]) < 8))
+                .hasSizeLessThan(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theRowsSentAreTheReadingsVisited(Profile profile) {
+        Trace trace = Trace.of(new TraceSpec(3, profile, 300, 2_000, START));
+        List<List<Long>> visited = new ArrayList<>();
+        trace.visit(START + 9, 0, 2_000, (plug, _, load) -> visited.add(List.of(trace.plugId(plug), (long) load)));
+        ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, 1);
+        trace.addReadings(START + 9, 0, 700, batch);
+        trace.addReadings(START + 9, 700, 2_000, batch);
+        assertThat(column(batch, PlugStream.LOAD)).containsExactlyInAnyOrderElementsOf(visited);
+        assertThat(column(batch, PlugStream.TIME))
+                .doesNotHaveDuplicates()
+                .allMatch(row -> row.getLast() / 1000 == START + 9);
+    }
+
+    @Test
+    void aFewUnevenPlugsSendAFifthOfTheReadingsAndOthersOneAMinute() {
+        Trace trace = fleet(Profile.UNEVEN);
+        int[] counts = new int[trace.plugCount()];
+        for (int elapsed = 0; elapsed < 120; elapsed++) {
+            trace.visit(START + elapsed, 0, counts.length, (plug, _, _) -> counts[plug]++);
+        }
+        assertThat(share(counts, count -> count == 120 * 50)).isBetween(0.002, 0.005);
+        assertThat(share(counts, count -> count == 2)).isBetween(0.08, 0.12);
+        double busiest = IntStream.of(counts).filter(count -> count == 120 * 50).sum();
+        assertThat(busiest / IntStream.of(counts).sum()).isBetween(0.15, 0.25);
+    }
+
+    @Test
+    void mostPlugsSwitchSidesInOneSecond() {
+        Trace trace = fleet(Profile.SWITCH);
+        int median = loads(trace, 22)[10_000];
+        int[] plugs = IntStream.range(0, 20_000).toArray();
+        assertThat(share(
+                        plugs,
+                        plug -> (trace.load(plug, START + 22) > median) != (trace.load(plug, START + 23) > median)))
+                .isBetween(0.75, 0.9);
+    }
+
     @Test
     void oneHugeHomeHasAFifthOfThePlugs() {
         assertThat(fleet(Profile.HUGE_HOMES).firstPlug(1)).isBetween(4_000, 4_100);
@@ -134,6 +192,7 @@ class TraceTest {
     @Test
     void plugsComeAndGo() {
         assertThat(loads(fleet(Profile.CHURN), 100).length).isBetween(12_500, 14_500);
+        assertThat(loads(fleet(Profile.WILD), 100).length).isBetween(12_000, 14_000);
         assertThat(loads(fleet(Profile.SURGE), 60).length).isBetween(6_300, 7_000);
         assertThat(loads(fleet(Profile.SURGE), 120)).hasSize(20_000);
     }
@@ -143,6 +202,12 @@ class TraceTest {
         assertThatIllegalArgumentException().isThrownBy(() -> new TraceSpec(1, Profile.MOVING, 5, 4, START));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Trace.shard(new TraceSpec(1, Profile.MOVING, 5, 5, START), 3, 3));
+    }
+
+    private static List<List<Long>> column(ReadingBatch batch, int column) {
+        return IntStream.range(0, batch.size())
+                .mapToObj(row -> List.of(batch.longs(PlugStream.PLUG)[row], batch.longs(column)[row]))
+                .toList();
     }
 
     private static Trace fleet(Profile profile) {

@@ -1,24 +1,34 @@
 package io.surety.bench.feed;
 
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
 import io.surety.reference.SavedLoads;
 import io.surety.workload.Parcel;
+import io.surety.workload.PlugStream;
 import io.surety.workload.Trace;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
-import java.util.stream.IntStream;
 
 /** What a cluster said it saved: a trace, less the readings whose every send was refused. Read it once all are answered. */
 public final class Ledger implements Feeder.Listener, SavedLoads {
+    private record Answer(Parcel parcel, BitSet refusedRows) {}
+
+    private static final int[] NONE = {};
+
     private final Trace trace;
     private final LongToIntFunction plugsSent;
-    // Both by second, then by plug.
-    private final Map<Long, BitSet> refusedAtFirst = new HashMap<>();
-    private final Map<Long, BitSet> acceptedOnResend = new HashMap<>();
+
+    /** By second, the resends and the parcels with refusals. Finding their readings waits until the timing is over. */
+    private final Map<Long, List<Answer>> answers = new HashMap<>();
+
+    /** By second, the ascending numbers of the readings that were not saved. */
+    private final Map<Long, int[]> refused = new HashMap<>();
 
     public Ledger(Trace trace) {
         this(trace, _ -> trace.plugCount());
@@ -30,58 +40,48 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
         this.plugsSent = plugsSent;
     }
 
-    /** The plugs whose readings were not saved, by second, as {@link BitSet#toByteArray}. */
+    /** The numbers of the readings that were not saved, by second, as {@link BitSet#toByteArray}. */
     public synchronized Map<Long, byte[]> refusals() {
         Map<Long, byte[]> refusals = new TreeMap<>();
-        refusedAtFirst.forEach((second, plugs) -> {
-            BitSet refused = (BitSet) plugs.clone();
-            refused.andNot(acceptedOnResend.getOrDefault(second, new BitSet()));
-            refusals.put(second, refused.toByteArray());
-        });
+        for (long second : answers.keySet()) {
+            refusals.put(second, findRefused(second).toByteArray());
+        }
         return refusals;
     }
 
     /** Takes over another ledger's {@link #refusals}. */
     public synchronized Ledger withRefusals(Map<Long, byte[]> refusals) {
-        refusals.forEach((second, plugs) -> refusedAtFirst.put(second, BitSet.valueOf(plugs)));
+        refusals.forEach((second, numbers) ->
+                refused.put(second, BitSet.valueOf(numbers).stream().toArray()));
         return this;
     }
 
     @Override
     public synchronized void answered(Parcel parcel, Verdicts verdicts, long delayMs) {
-        BitSet refusedRows = new BitSet();
-        verdicts.runs().stream()
-                .filter(run -> run.verdict().refused())
-                .forEach(run -> refusedRows.set(run.first(), run.last() + 1));
-        if (refusedRows.isEmpty() && !parcel.resend()) {
-            return;
+        BitSet refusedRows = new BitSet(0);
+        for (Verdicts.Run run : verdicts.runs()) {
+            if (run.verdict().refused()) {
+                refusedRows.set(run.first(), run.last() + 1);
+            }
         }
-        int[] loads = new int[parcel.toPlug() - parcel.fromPlug()];
-        trace.loads(parcel.second(), parcel.fromPlug(), parcel.toPlug(), loads);
-        int[] plugOfRow = IntStream.of(trace.sendingOrder(parcel.second(), parcel.fromPlug(), parcel.toPlug()))
-                .filter(plug -> loads[plug - parcel.fromPlug()] != Trace.SILENT)
-                .toArray();
-        BitSet noted = (parcel.resend() ? acceptedOnResend : refusedAtFirst)
-                .computeIfAbsent(parcel.second(), _ -> new BitSet());
-        IntStream.range(0, plugOfRow.length)
-                .filter(row -> refusedRows.get(row) != parcel.resend())
-                .forEach(row -> noted.set(plugOfRow[row]));
+        if (!refusedRows.isEmpty() || parcel.resend()) {
+            answers.computeIfAbsent(parcel.second(), _ -> new ArrayList<>()).add(new Answer(parcel, refusedRows));
+            refused.remove(parcel.second());
+        }
     }
 
     @Override
-    public void loads(long second, int fromPlug, int toPlug, int[] into) {
-        trace.loads(second, fromPlug, toPlug, into);
-        Arrays.fill(
-                into, Math.clamp(plugsSent.applyAsInt(second), fromPlug, toPlug) - fromPlug, toPlug - fromPlug, NONE);
-        BitSet refused = refusedAtFirst.get(second);
-        if (refused != null) {
-            BitSet accepted = acceptedOnResend.get(second);
-            for (int plug = fromPlug; plug < toPlug; plug++) {
-                if (refused.get(plug) && (accepted == null || !accepted.get(plug))) {
-                    into[plug - fromPlug] = NONE;
-                }
+    public void visit(long second, int fromPlug, int toPlug, Visitor visitor) {
+        int[] lost = refusedIn(second);
+        int found = Arrays.binarySearch(lost, trace.firstNumber(fromPlug));
+        int[] next = {found < 0 ? ~found : found};
+        trace.visit(second, fromPlug, Math.min(toPlug, plugsSent.applyAsInt(second)), (plug, number, load) -> {
+            if (next[0] < lost.length && lost[next[0]] == number) {
+                next[0]++;
+            } else {
+                visitor.visit(plug, load);
             }
-        }
+        });
     }
 
     @Override
@@ -102,5 +102,32 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
     @Override
     public int maxLoad() {
         return Trace.MAX_LOAD;
+    }
+
+    private synchronized int[] refusedIn(long second) {
+        if (answers.containsKey(second)) {
+            return refused.computeIfAbsent(
+                    second, _ -> findRefused(second).stream().toArray());
+        }
+        return refused.getOrDefault(second, NONE);
+    }
+
+    private BitSet findRefused(long second) {
+        BitSet atFirst = new BitSet();
+        BitSet acceptedOnResend = new BitSet();
+        ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, 1024);
+        for (Answer answer : answers.getOrDefault(second, List.of())) {
+            Parcel parcel = answer.parcel();
+            batch.truncate(0);
+            int[] plugs = trace.addReadings(second, parcel.fromPlug(), parcel.toPlug(), batch);
+            for (int row = 0, number = 0; row < batch.size(); row++) {
+                number = row > 0 && plugs[row] == plugs[row - 1] ? number + 1 : trace.firstNumber(plugs[row]);
+                if (answer.refusedRows().get(row) != parcel.resend()) {
+                    (parcel.resend() ? acceptedOnResend : atFirst).set(number);
+                }
+            }
+        }
+        atFirst.andNot(acceptedOnResend);
+        return atFirst;
     }
 }

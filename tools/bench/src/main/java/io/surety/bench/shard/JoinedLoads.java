@@ -46,14 +46,14 @@ final class JoinedLoads implements SavedLoads {
     }
 
     @Override
-    public void loads(long second, int fromPlug, int toPlug, int[] into) {
+    public void visit(long second, int fromPlug, int toPlug, Visitor visitor) {
         for (int index = 0; index < parts.size(); index++) {
             int from = Math.max(fromPlug, plugsBefore[index]);
             int to = Math.min(toPlug, plugsBefore[index + 1]);
             if (from < to) {
-                int[] loads = new int[to - from];
-                parts.get(index).loads(second, from - plugsBefore[index], to - plugsBefore[index], loads);
-                System.arraycopy(loads, 0, into, from - fromPlug, loads.length);
+                int before = plugsBefore[index];
+                parts.get(index)
+                        .visit(second, from - before, to - before, (plug, load) -> visitor.visit(before + plug, load));
             }
         }
     }

@@ -49,7 +49,8 @@ public record Plan(
     }
 
     Trace trace(int shard) {
-        return Trace.alignedShard(new TraceSpec(seed, profile, homes, plugs, startSecond), shard, shards);
+        Trace trace = Trace.alignedShard(new TraceSpec(seed, profile, homes, plugs, startSecond), shard, shards);
+        return riseSeconds > 0 ? trace.byHome() : trace;
     }
 
     /** Every shard follows its share of the outlier rows. The first also follows the tasks that have one row. */

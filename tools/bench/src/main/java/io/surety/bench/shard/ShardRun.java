@@ -17,6 +17,7 @@ import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.workload.Profile;
 import io.surety.workload.Schedule;
 import io.surety.workload.Trace;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class ShardRun {
         if (shard == 0) {
             requireBefore(plan.firstEnd() - 1, "shard 0 began");
             var _ = Site.requireUnused(api, plan.voltline());
-            api.apply(plan.voltline().manifest("wall", plan.profile()), false);
+            api.apply(plan.voltline().manifest("wall", plan.profile(), plan.profile() == Profile.TEXT_KEYS), false);
             requireBefore(plan.firstEnd() - 1, "the manifest was applied");
         }
         List<String> problems = new ArrayList<>();

@@ -77,7 +77,7 @@ class FeederTest {
     private final Tally tally = new Tally(PlugStream.SCHEMA.latenessMs());
 
     @ParameterizedTest
-    @EnumSource(names = {"MOVING", "CHURN", "OUTAGE", "MESSY"})
+    @EnumSource(names = {"MOVING", "CHURN", "OUTAGE", "MESSY", "WILD", "UNEVEN"})
     void theLedgerKnowsWhatWasSavedAndNothingOnTimeIsRefused(Profile profile) throws Exception {
         FleetWindow believed = new FleetWindow(feed(profile), 1);
 
