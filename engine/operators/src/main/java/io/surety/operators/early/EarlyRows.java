@@ -95,11 +95,11 @@ public final class EarlyRows {
                     rows.withheldRows(),
                     site.blocks()
                             .countKeys(
-                                    windowEnd - keyed.longestWindowSeconds(),
+                                    keyed.readsAfter(plan.schedule(), windowEnd),
                                     keyed.feeds().stream().allMatch(feed -> feed.keyCount() == 1),
                                     silentAt(windowEnd, draft.silence),
                                     home -> isCounted(home, rows)),
-                    site.blocks().readingsIn(windowEnd - plan.slideSeconds(), windowEnd),
+                    site.blocks().readingsIn(plan.schedule().endBefore(windowEnd), windowEnd),
                     draft.silence != null,
                     closedThrough >= windowEnd,
                     draft.doubtful));
@@ -157,7 +157,7 @@ public final class EarlyRows {
     }
 
     private LongPredicate silentAt(long windowEnd, EarlyBlocks.@Nullable Silence silence) {
-        long start = windowEnd - keyed.longestWindowSeconds();
+        long start = keyed.readsAfter(plan.schedule(), windowEnd);
         return home -> silence != null && silence.withholds(home, start, windowEnd);
     }
 

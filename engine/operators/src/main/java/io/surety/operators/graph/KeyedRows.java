@@ -10,6 +10,7 @@ import io.surety.operators.keyed.index.ValueIndexes;
 import io.surety.operators.rows.RowChanges;
 import io.surety.query.graph.History;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import io.surety.storage.HeapSize;
 import io.surety.storage.Span;
 import java.util.List;
@@ -64,9 +65,10 @@ public final class KeyedRows implements Operator {
 
     /** That of its local edge. */
     public static History historyOf(QueryPlan plan) {
+        Schedule.EvenSteps steps = plan.schedule().evenSteps();
         return new History(
-                plan.slideSeconds(),
-                plan.offsetSeconds(),
+                steps.stepSeconds(),
+                steps.offsetSeconds(),
                 Objects.requireNonNull(plan.keyed()).longestWindowSeconds());
     }
 

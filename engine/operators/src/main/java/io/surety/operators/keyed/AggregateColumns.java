@@ -188,7 +188,7 @@ final class AggregateColumns {
     }
 
     private long startMs(long windowEnd) {
-        return (windowEnd - plan.windowSeconds()) * 1000;
+        return window.startOf(windowEnd) * 1000;
     }
 
     private Column columnOf(WindowAggregate aggregate) {
@@ -197,12 +197,13 @@ final class AggregateColumns {
             case MIN, MAX -> {
                 Extremes extremes = register(
                         measure,
-                        new Extremes(aggregate.kind(), window.readingsOf(measure), plan.windowSeconds(), query));
+                        new Extremes(
+                                aggregate.kind(), window.readingsOf(measure), plan.windowSeconds(), query.schedule()));
                 yield new Column(extremes::isEmpty, extremes::extreme);
             }
             case ARG_MIN -> {
                 Extremes firsts = new Extremes(
-                        aggregate.kind(), window.readingsInOrderOf(aggregate), plan.windowSeconds(), query);
+                        aggregate.kind(), window.readingsInOrderOf(aggregate), plan.windowSeconds(), query.schedule());
                 window.follow(aggregate, firsts);
                 yield new Column(firsts::isEmpty, firsts::extreme);
             }

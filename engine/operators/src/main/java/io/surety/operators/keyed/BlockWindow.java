@@ -18,6 +18,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Measure;
+import io.surety.query.plan.Schedule;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
@@ -54,6 +55,7 @@ final class BlockWindow {
     }
 
     private final WindowAggregation plan;
+    private final Schedule schedule;
     private final long lookBackSeconds;
     private final BlockSource blocks;
     private final long origin;
@@ -83,6 +85,7 @@ final class BlockWindow {
      */
     BlockWindow(
             WindowAggregation plan,
+            Schedule schedule,
             BlockSource blocks,
             long origin,
             Grouping grouping,
@@ -90,6 +93,7 @@ final class BlockWindow {
             LongConsumer beforeGrowth) {
         this.beforeGrowth = beforeGrowth;
         this.plan = plan;
+        this.schedule = schedule;
         this.blocks = blocks;
         this.origin = origin;
         this.grouping = grouping;
@@ -173,15 +177,19 @@ final class BlockWindow {
                 .orElse(null);
     }
 
+    /** The window that ends at {@code end} holds the slides past this one. */
+    long startOf(long end) {
+        return schedule.startOf(end, plan.windowSeconds());
+    }
+
     /** The first closed slide with readings that is still to enter the window that ends at {@code end} or a later one, or that they look back to. */
     long nextToEnter(long end) {
-        return blocks.nextBlock(
-                Math.max(origin, Math.max(entered.through(), end - plan.windowSeconds()) - lookBackSeconds));
+        return blocks.nextBlock(Math.max(origin, Math.max(entered.through(), startOf(end)) - lookBackSeconds));
     }
 
     /** Works towards the window that ends at {@code end}, and says whether it holds all of it that has closed. */
     boolean slideTo(long end, Slice slice) {
-        long start = end - plan.windowSeconds();
+        long start = startOf(end);
         while (digest(slice)) {
             long oldest =
                     expired.through() < start && !entered.isPartway() ? nextHeld(expired.through()) : Long.MAX_VALUE;
@@ -234,7 +242,7 @@ final class BlockWindow {
 
     /** Whether blocks from before the window that ends at {@code end} are still to expire. */
     boolean holdsOlderBlocks(long end) {
-        return !isEmpty() && expired.through() < end - plan.windowSeconds();
+        return !isEmpty() && expired.through() < startOf(end);
     }
 
     /** Whether a checkpoint now would lead to the window that ends at {@code end}, or a later one. */
@@ -246,7 +254,7 @@ final class BlockWindow {
     boolean canCopy(long end) {
         return isBetweenSlides()
                 && entered.through() <= end
-                && expired.through() <= Math.max(origin, end - plan.windowSeconds())
+                && expired.through() <= Math.max(origin, startOf(end))
                 && !isEmpty()
                 && failure() == null
                 && accumulators.stream().allMatch(Copyable.class::isInstance);
@@ -274,7 +282,7 @@ final class BlockWindow {
     void restore(ByteReader in, long end) {
         long savedExpired = in.getSigned();
         long savedEntered = in.getSigned();
-        long start = end - plan.windowSeconds();
+        long start = startOf(end);
         if (start - savedExpired < savedEntered - start) {
             expired = Bookmark.after(savedExpired);
             entered = Bookmark.after(savedEntered);

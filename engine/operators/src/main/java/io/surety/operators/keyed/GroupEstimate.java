@@ -65,7 +65,8 @@ public record GroupEstimate(
                 + (numbered ? slotBytes(keys, text) + 2 * INDEX_BYTES : 0)
                 + quantiles * OrderedCounts.bytesPerGroup(window.windowSeconds(), 0);
         for (WindowAggregate aggregate : window.aggregates()) {
-            bytes += bytesOf(aggregate.kind(), window.windowSeconds(), plan.slideSeconds());
+            bytes += bytesOf(
+                    aggregate.kind(), window.windowSeconds(), plan.schedule().longestStepSeconds());
             WindowAggregate.Bound bound = aggregate.bound();
             bytes += bound != null && Motion.of(bound.value(), plan, window.windowSeconds()) == Motion.LEAPS
                     ? RUNG_BYTES

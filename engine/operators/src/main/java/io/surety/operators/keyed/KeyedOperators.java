@@ -11,6 +11,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import io.surety.storage.HeapSize;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
@@ -88,7 +89,7 @@ public final class KeyedOperators {
             long sliceReadings) {
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed(), "the plan has no keyed operators");
         this.plan = plan;
-        this.firstResult = resultFrom(plan, firstResult);
+        this.firstResult = plan.schedule().endFrom(firstResult);
         this.position = position;
         this.sliceReadings = sliceReadings;
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
@@ -273,9 +274,9 @@ public final class KeyedOperators {
 
     /** The slide from which a reader replays changes to have the rows at {@code windowEnd}. It needs none before it. */
     public static long baseOf(QueryPlan plan, long firstResult, long windowEnd) {
-        long period = Math.ceilDiv(BASE_SECONDS, plan.slideSeconds()) * plan.slideSeconds();
+        Schedule schedule = plan.schedule();
         long base = Math.max(
-                resultFrom(plan, firstResult), windowEnd - Math.floorMod(windowEnd - plan.offsetSeconds(), period));
+                schedule.endFrom(firstResult), schedule.thinnedTo(BASE_SECONDS).endThrough(windowEnd));
         return restatedAt(plan) <= windowEnd ? Math.max(base, restatedAt(plan)) : base;
     }
 
@@ -288,8 +289,7 @@ public final class KeyedOperators {
      * is one window before that result, which is before the position where results are more than a second apart.
      */
     public static long readsAfter(QueryPlan plan, long position) {
-        return plan.resultThrough(position)
-                - Objects.requireNonNull(plan.keyed()).longestWindowSeconds();
+        return Objects.requireNonNull(plan.keyed()).readsAfter(plan.schedule(), plan.resultThrough(position));
     }
 
     private void requireRoom(long moreBytes) {
@@ -381,7 +381,7 @@ public final class KeyedOperators {
     }
 
     private long nextResult() {
-        return position < firstResult ? firstResult : resultFrom(plan, position + 1);
+        return position < firstResult ? firstResult : plan.resultAfter(position);
     }
 
     /** Passes over the results that are certain to have no rows, and no item. May answer with any past the span. */
@@ -395,7 +395,7 @@ public final class KeyedOperators {
         for (WindowRows window : windows) {
             event = Math.min(event, window.nextToEnter(next));
         }
-        return Math.max(next, resultFrom(plan, event));
+        return Math.max(next, plan.schedule().endFrom(event));
     }
 
     private Globals globalsAt(Span globals, long slide) {
@@ -409,10 +409,5 @@ public final class KeyedOperators {
         int found = Collections.binarySearch(
                 span.items(), new Span.Item(slide, new byte[0]), Comparator.comparingLong(Span.Item::slide));
         return found >= 0 ? found : -found - 1;
-    }
-
-    /** The first window_end at or after {@code slide}. */
-    private static long resultFrom(QueryPlan plan, long slide) {
-        return slide + Math.floorMod(plan.offsetSeconds() - slide, plan.slideSeconds());
     }
 }

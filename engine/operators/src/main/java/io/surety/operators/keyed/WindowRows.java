@@ -66,7 +66,7 @@ final class WindowRows {
         KeyedPlan keyed = Objects.requireNonNull(query.keyed());
         WindowAggregation plan = keyed.windows().get(index);
         grouping = Grouping.of(plan, blocks);
-        window = new BlockWindow(plan, blocks, origin, grouping, touched, beforeGrowth);
+        window = new BlockWindow(plan, query.schedule(), blocks, origin, grouping, touched, beforeGrowth);
         aggregates = new AggregateColumns(plan, query, window, touched, indexes);
         rows = new LastRows(plan, grouping);
         filter = EarlyFilter.of(keyed, index, aggregates);

@@ -1,5 +1,7 @@
 package io.surety.query.graph;
 
+import io.surety.query.plan.Schedule;
+
 /**
  * How far back an operator reads an input when it starts: to the last slide that is {@code offset} past a multiple of
  * {@code period}, and {@code slides} more. The input is kept that long, so the controller need not know the operator.
@@ -21,11 +23,11 @@ public record History(long period, long offset, long slides) {
 
     /** An operator whose output starts after {@code position} reads the slides past this one. */
     public long readsAfter(long position) {
-        return position - Math.floorMod(position - offset, period) - slides;
+        return Schedule.every(period, offset).endThrough(position) - slides;
     }
 
     /** The least position from which an operator reads nothing up to a floor. */
     public long firstPosition(long floor) {
-        return floor + slides + Math.floorMod(offset - floor - slides, period);
+        return Schedule.every(period, offset).endFrom(floor + slides);
     }
 }

@@ -34,7 +34,7 @@ public final class FirstResults {
         for (TaskDefinition task : manifest.tasks()) {
             ways.put(Source.task(task.name()), () -> {
                 long slide = slideAt(Source.stream(task.stream()));
-                return slide == NEVER ? NEVER : task.plan().resultAfter(slide - 1);
+                return slide == NEVER ? NEVER : task.plan().schedule().endFrom(slide);
             });
         }
     }

@@ -33,6 +33,14 @@ public record KeyedPlan(
         }
     }
 
+    /** The result for a window_end depends on the slides past this one. */
+    public long readsAfter(Schedule schedule, long windowEnd) {
+        return windows.stream()
+                .mapToLong(window -> schedule.startOf(windowEnd, window.windowSeconds()) - window.lookBackSeconds())
+                .min()
+                .orElseThrow();
+    }
+
     /** With the slides before it that its aggregates read: no result depends on anything older. */
     public long longestWindowSeconds() {
         return windows.stream()

@@ -13,11 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planned query, as plain data that survives {@link Json}. It has a result every {@code slideSeconds}, made in three
- * steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather, wherever the rows
- * are read.
+ * A planned query, as plain data that survives {@link Json}. It has a result at each end of its {@link #schedule}, made in
+ * three steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather, wherever the
+ * rows are read.
  *
  * @param version of the stored form. The first release's plans leave it out, and so have version 0.
+ * @param slideSeconds with the offset, the stored form of the schedule. Read them only to make another plan.
  * @param offsetSeconds how far past a multiple of the slide each window ends; less than the slide
  * @param keyed null if the rows follow from the globals alone
  * @param columns the result's columns
@@ -157,14 +158,18 @@ public record QueryPlan(
         return keyed == null ? null : keyed.weightColumn();
     }
 
+    public Schedule schedule() {
+        return Schedule.every(slideSeconds, offsetSeconds);
+    }
+
     /** The last window_end at or before a slide. */
     public long resultThrough(long slide) {
-        return slide - Math.floorMod(slide - offsetSeconds, slideSeconds);
+        return schedule().endThrough(slide);
     }
 
     /** The first window_end past a slide. */
     public long resultAfter(long slide) {
-        return resultThrough(slide) + slideSeconds;
+        return schedule().endAfter(slide);
     }
 
     /** Whether each row of a result is one partition's row, so that the others stay right when some are withheld. */

@@ -1,7 +1,7 @@
 package io.surety.operators.keyed.aggregate;
 
 import io.surety.operators.Slice;
-import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import io.surety.query.plan.WindowAggregate.Kind;
 
 /**
@@ -15,9 +15,10 @@ public final class Extremes implements Copyable {
     private final CandidateQueues whole = new CandidateQueues();
     private final CandidateQueues oldest = new CandidateQueues();
     private final WindowReadings window;
-    private final long windowSeconds;
+    // The first slide of each window, and of each period. Periods start where windows do.
+    private final Schedule windowStarts;
+    private final Schedule periodStarts;
     private final long slideSeconds;
-    private final long offsetSeconds;
     private final long periodSeconds;
     // Inverting every bit reverses the order of values.
     private final long flip;
@@ -26,12 +27,14 @@ public final class Extremes implements Copyable {
     private Bookmark reread = Bookmark.after(Long.MIN_VALUE);
     private long wantedThrough = Long.MIN_VALUE;
 
-    public Extremes(Kind kind, WindowReadings window, long windowSeconds, QueryPlan query) {
+    public Extremes(Kind kind, WindowReadings window, long windowSeconds, Schedule schedule) {
         this.window = window;
-        this.windowSeconds = windowSeconds;
-        this.slideSeconds = query.slideSeconds();
-        this.offsetSeconds = query.offsetSeconds();
+        Schedule.EvenSteps steps = schedule.evenSteps();
+        this.slideSeconds = steps.stepSeconds();
         this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
+        long firstSlide = schedule.startOf(steps.offsetSeconds(), windowSeconds) + 1;
+        this.windowStarts = Schedule.every(slideSeconds, firstSlide);
+        this.periodStarts = Schedule.every(periodSeconds, firstSlide);
         this.flip = kind == Kind.MAX ? -1 : 0;
         this.byTime = kind == Kind.ARG_MIN;
     }
@@ -54,7 +57,7 @@ public final class Extremes implements Copyable {
 
     @Override
     public void add(long slide, GroupedValues readings) {
-        offer(whole, slide, startOfPeriod(slide, periodSeconds), readings);
+        offer(whole, slide, periodStarts.endThrough(slide), readings);
         if (heldPieces++ == 0 && periodSeconds > slideSeconds) {
             // Otherwise the first expiry would have a whole period to read at once.
             wantPeriodFrom(slide);
@@ -83,7 +86,7 @@ public final class Extremes implements Copyable {
                 return false;
             }
             reread = window.read(slide, reread, slice, readings -> {
-                offer(oldest, slide, startOfPeriod(slide, slideSeconds), readings);
+                offer(oldest, slide, windowStarts.endThrough(slide), readings);
                 slice.spend((long) WORK_PER_READING * readings.size());
             });
         }
@@ -113,7 +116,7 @@ public final class Extremes implements Copyable {
     }
 
     private void wantPeriodFrom(long slide) {
-        wantedThrough = startOfPeriod(slide, slideSeconds) + periodSeconds - 1;
+        wantedThrough = windowStarts.endThrough(slide) + periodSeconds - 1;
     }
 
     private void offer(CandidateQueues queues, long slide, long periodStart, GroupedValues readings) {
@@ -126,10 +129,5 @@ public final class Extremes implements Copyable {
                 queues.offer(groups[i], slide, periodStart, values[i] ^ flip);
             }
         }
-    }
-
-    /** Periods start where windows do. */
-    private long startOfPeriod(long slide, long seconds) {
-        return slide - Math.floorMod(slide - 1 + windowSeconds - offsetSeconds, seconds);
     }
 }

@@ -1,0 +1,93 @@
+package io.surety.query.plan;
+
+/**
+ * When a query's windows end, and where each starts. All arithmetic on them belongs here: ask a question, and do not
+ * assume that ends are evenly spaced. Code that cannot work otherwise says so by calling {@link #evenSteps}.
+ *
+ * <p>Ends go on for ever both ways, whenever the task began. An answer is exact if it fits a long, and wraps round if not.
+ */
+public final class Schedule {
+    /** Windows end {@code offsetSeconds} past each multiple of the step. The offset is less than the step. */
+    public record EvenSteps(long stepSeconds, long offsetSeconds) {}
+
+    private final long stepSeconds;
+    private final long offsetSeconds;
+
+    private Schedule(long stepSeconds, long offsetSeconds) {
+        this.stepSeconds = stepSeconds;
+        this.offsetSeconds = offsetSeconds;
+    }
+
+    /** Ends a fixed step apart, of which one is {@code anyEnd}. */
+    public static Schedule every(long stepSeconds, long anyEnd) {
+        if (stepSeconds < 1) {
+            throw new IllegalArgumentException("stepSeconds must be positive, not " + stepSeconds);
+        }
+        return new Schedule(stepSeconds, Math.floorMod(anyEnd, stepSeconds));
+    }
+
+    public boolean isEnd(long slide) {
+        return sinceEnd(slide) == 0;
+    }
+
+    /** The last end at or before a slide. */
+    public long endThrough(long slide) {
+        return slide - sinceEnd(slide);
+    }
+
+    /** The last end before a slide. */
+    public long endBefore(long slide) {
+        return endFrom(slide) - stepSeconds;
+    }
+
+    /** The first end at or after a slide. */
+    public long endFrom(long slide) {
+        long since = sinceEnd(slide);
+        return since == 0 ? slide : slide - since + stepSeconds;
+    }
+
+    /** The first end past a slide. */
+    public long endAfter(long slide) {
+        return endThrough(slide) + stepSeconds;
+    }
+
+    /** How many ends lie past one slide, up to and with another that is no earlier. */
+    public long countEnds(long after, long through) {
+        return numberOf(through) - numberOf(after);
+    }
+
+    /**
+     * A window holds the slides past this one, up to and with its end.
+     *
+     * @param windowSeconds its length in the plan. No window is longer, so that alone will do where a bound is enough.
+     */
+    public long startOf(long end, long windowSeconds) {
+        return end - windowSeconds;
+    }
+
+    /** A bound for estimates and margins: no end is further than this from the next. */
+    public long longestStepSeconds() {
+        return stepSeconds;
+    }
+
+    /** Some of these ends, as close together as they can be with at least so long between them. */
+    public Schedule thinnedTo(long leastSeconds) {
+        return every(Math.ceilDiv(leastSeconds, stepSeconds) * stepSeconds, offsetSeconds);
+    }
+
+    /** For code that works only if every step, and so every window, is as long as the next. */
+    public EvenSteps evenSteps() {
+        return new EvenSteps(stepSeconds, offsetSeconds);
+    }
+
+    private long sinceEnd(long slide) {
+        // Taking the offset from the slide first could overflow.
+        long since = Math.floorMod(slide, stepSeconds) - offsetSeconds;
+        return since < 0 ? since + stepSeconds : since;
+    }
+
+    /** Of the last end at or before a slide. Each end's is one more than the one before. */
+    private long numberOf(long slide) {
+        return Math.floorDiv(slide, stepSeconds) - (Math.floorMod(slide, stepSeconds) < offsetSeconds ? 1 : 0);
+    }
+}
