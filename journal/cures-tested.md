@@ -32,4 +32,4 @@ Growth that brings 80 keys within 5 s of the outage still hides it. Until the se
 
 Seed 134 of `--silent` refuses a backlog in a stream's eleventh second, with no fault, and did so in 0.3.1 too. That second has 103 of about 126 readings, and is first judged short, since 121 of 133 keys keep a rhythm. Partitions that lack nothing then close it, and answer later roll calls with their newer census: 122 of 136, which is under nine in ten. No rhythm is proven yet, so the second closes.
 
-The mend that has yet to be tried is to answer with the census from before that second. `YoungFleetTest` only replays the seed, so an unrelated change can make it pass without a cure. It then needs a directed case.
+Each replica now remembers the census from before every closed second that another partition may ask about, and the leader answers with that. A leader's memory alone would not outlast an election. The rule is unchanged. `YoungFleetTest` builds the case from two partitions, and failed without the mend.

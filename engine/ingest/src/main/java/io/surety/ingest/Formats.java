@@ -20,6 +20,9 @@ public final class Formats {
     /** The first that does not write off a hold's keys as its first slides run out. */
     public static final int OWED_TO_DEADLINES = 8;
 
+    /** The first that remembers the fleet as it stood before each closed slide. */
+    public static final int CENSUSES = 8;
+
     /** The first that tells new keys from those that came back. */
     public static final int NEW_KEYS = 8;
 

@@ -1,9 +1,11 @@
 package io.surety.ingest.hold;
 
+import io.surety.ingest.Formats;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** What a partition's fleet usually does. It is kept with or without an outage, which may be declared at any time. */
 public final class Habits {
@@ -12,6 +14,7 @@ public final class Habits {
     private final BlockStore store;
     private Rhythms rhythms;
     private ClosedSeconds closed;
+    private final Censuses censuses = new Censuses();
 
     /** How long after its end each of the newest slides got its first reading. */
     private final LongArrayList lagsMs = new LongArrayList();
@@ -39,6 +42,11 @@ public final class Habits {
     /** Of a slide that is open or closed. */
     public long readingsIn(long slide) {
         return slide > store.closedThrough() ? store.rowsIn(slide) : closed.readingsIn(slide);
+    }
+
+    /** The census that a closed slide had while it was the oldest open one, if that is remembered. */
+    public Roll.@Nullable Fleet censusBefore(long closedSlide) {
+        return censuses.before(closedSlide);
     }
 
     public RecentCounts recentCounts() {
@@ -77,8 +85,10 @@ public final class Habits {
      * Call it just before the store closes these slides.
      *
      * @param askedAfter another partition may yet ask about the slides past this one
+     * @param takesCensus whether to remember what {@link #censusBefore} tells of those
      */
-    public void closing(long through, boolean expired, long heldSlides, long askedAfter) {
+    public void closing(long through, boolean expired, long heldSlides, long askedAfter, boolean takesCensus) {
+        long since = judgedSince(store.closedThrough() + 1, heldSlides);
         if (expiredFrom != Long.MIN_VALUE && !expired) {
             writeOffThrough(store.closedThrough());
         }
@@ -90,7 +100,20 @@ public final class Habits {
         if (expired && judgedSince(through + 1, heldSlides) > through) {
             writeOffThrough(through);
         }
-        rhythms.learnThrough(through, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
+        while (rhythms.through() < through) {
+            long next = rhythms.through() + 1;
+            long last = Math.min(through, store.nextOpen(next - 1));
+            if (takesCensus && last > askedAfter) {
+                long at = next == store.closedThrough() + 1 ? since : judgedSince(next, heldSlides);
+                censuses.add(next, rhythms.census(store.floor(), at).withFewRepeats());
+            }
+            rhythms.learnThrough(last, store, (slide, keys) -> closed.add(slide, store.rowsIn(slide), keys));
+        }
+        if (takesCensus) {
+            censuses.forgetThrough(askedAfter);
+        } else {
+            censuses.clear();
+        }
         closed.forgetThrough(askedAfter - heldSlides - RecentCounts.SECONDS - RecentCounts.UNPROVEN_SECONDS);
     }
 
@@ -100,7 +123,7 @@ public final class Habits {
     }
 
     public long heapBytes() {
-        return rhythms.heapBytes() + closed.heapBytes();
+        return rhythms.heapBytes() + closed.heapBytes() + censuses.heapBytes();
     }
 
     public void write(ByteWriter out) {
@@ -108,6 +131,7 @@ public final class Habits {
         closed.write(out);
         PackedLists.write(out, lagsMs);
         out.putLong(newestSlide).putLong(expiredFrom);
+        censuses.write(out);
     }
 
     public void restore(ByteReader in, int version) {
@@ -117,5 +141,8 @@ public final class Habits {
         lagsMs.addAll(PackedLists.read(in));
         newestSlide = in.getLong();
         expiredFrom = in.getLong();
+        if (version >= Formats.CENSUSES) {
+            censuses.restore(in);
+        }
     }
 }

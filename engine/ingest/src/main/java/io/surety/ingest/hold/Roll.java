@@ -33,6 +33,27 @@ public record Roll(
             return 10 * kept >= 9 * Math.max(1, repeating);
         }
 
+        /** Without the repeats that the rule would not look at, so that a steady fleet stays equal to itself. */
+        Fleet withFewRepeats() {
+            return new Fleet(keys, present, repeating, kept, left, provenLeft, Math.min(repeats, HoldRule.FLEET));
+        }
+
+        void write(ByteWriter out) {
+            out.putVarint(keys).putVarint(present).putVarint(repeating).putVarint(kept);
+            out.putVarint(left).putVarint(provenLeft).putVarint(repeats);
+        }
+
+        static Fleet read(ByteReader in) {
+            return new Fleet(
+                    in.getVarint(),
+                    in.getVarint(),
+                    in.getVarint(),
+                    in.getVarint(),
+                    in.getVarint(),
+                    in.getVarint(),
+                    in.getVarint());
+        }
+
         private Fleet plus(Fleet other) {
             return new Fleet(
                     keys + other.keys,
@@ -147,11 +168,7 @@ public record Roll(
     }
 
     void write(ByteWriter out) {
-        out.putVarint(fleet.keys)
-                .putVarint(fleet.present)
-                .putVarint(fleet.repeating)
-                .putVarint(fleet.kept);
-        out.putVarint(fleet.left).putVarint(fleet.provenLeft).putVarint(fleet.repeats);
+        fleet.write(out);
         out.putVarint(keys.reported)
                 .putVarint(keys.owing)
                 .putVarint(keys.mostOfOneHome)
@@ -167,14 +184,7 @@ public record Roll(
 
     static Roll read(ByteReader in) {
         return new Roll(
-                new Fleet(
-                        in.getVarint(),
-                        in.getVarint(),
-                        in.getVarint(),
-                        in.getVarint(),
-                        in.getVarint(),
-                        in.getVarint(),
-                        in.getVarint()),
+                Fleet.read(in),
                 new Keys(
                         in.getVarint(),
                         in.getVarint(),

@@ -86,8 +86,6 @@ public final class Rolls {
         Allowances allowances = machine.allowances();
         boolean full = allowances.isRefusing(slide);
         long givenUp = full ? Long.MAX_VALUE : context.givenUpThrough();
-        // The keys that an earlier open second waits for have not left.
-        long waitsSince = machine.holds().judgedSince(store.closedThrough() + 1);
         RecentCounts before = RecentCounts.before(since, each -> each > givenUp ? habits().readingsIn(each) : 0);
         long readings = habits().readingsIn(slide);
         // One that has closed early for all who are missing counts as having what is usual.
@@ -95,13 +93,26 @@ public final class Rolls {
             readings = (long) Math.ceil(before.mean());
         }
         return new Roll(
-                habits().rhythms().census(knownAfter(), Math.min(since, waitsSince)),
+                census(slide, since),
                 full ? Roll.Keys.settled(keys.reported()) : keys,
                 readings,
                 before,
                 !full && readings < allowances.allowance(slide),
                 Math.min(habits().closed().nextFilled(slide), nextOpenOrFull(slide)),
                 machine.holds().backlog().lastAtMs());
+    }
+
+    private Roll.Fleet census(long slide, long since) {
+        // Replicas do not know what has been given up, so the censuses that they took count the keys that left then.
+        if (slide <= store.closedThrough() && knownAfter() == store.floor()) {
+            Roll.Fleet then = habits().censusBefore(slide);
+            if (then != null) {
+                return then;
+            }
+        }
+        // The keys that an earlier open second waits for have not left.
+        long waitsSince = machine.holds().judgedSince(store.closedThrough() + 1);
+        return habits().rhythms().census(knownAfter(), Math.min(since, waitsSince));
     }
 
     private boolean canGainNothing(long slide) {

@@ -165,7 +165,8 @@ public final class Holds {
                 through,
                 expired,
                 entryVersion < Formats.OWED_TO_DEADLINES ? 0 : mostHeldSlides(),
-                old != null ? through - old.closedCounts().size() : lendsAfter);
+                old != null ? through - old.closedCounts().size() : lendsAfter,
+                outage != null && !cutoffs.isBackfilling() && entryVersion >= Formats.CENSUSES);
         habits.rhythms().forgetWhatIsNewerThan(entryVersion);
         if (outage == null || cutoffs.isBackfilling()) {
             habits.writeOffThrough(through);
