@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.wire.Message;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,24 @@ class SlowNoticesTest {
         runUntil(dueMs + 100);
 
         assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void norDoesOneThatAlsoNamesAClosedSecond() {
+        runUntil(dueMs - 2_300);
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), 0, List.of(slide - 5, slide));
+        runUntil(dueMs + 100);
+
+        assertThat(send()).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void aNoticeForEveryPartitionKeepsASecondOpen() {
+        runUntil(dueMs - 700);
+        var _ = live.cluster.gateway(0).senderWaits(route.id(), Message.Waiting.EVERY_PARTITION, List.of(slide));
+        runUntil(dueMs + 1_000);
+
+        assertThat(send()).isEqualTo(Verdict.SAVED);
     }
 
     private void runUntil(long timeMs) {

@@ -40,6 +40,8 @@ final class Dispatcher {
 
     private Map<Integer, HashRange> routed = Map.of();
     private long refreshedNs;
+    private long noticedNs;
+    private int notices;
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
 
@@ -50,6 +52,7 @@ final class Dispatcher {
         this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
+        this.noticedNs = nodes.nowNs();
         follow(route);
     }
 
@@ -64,11 +67,23 @@ final class Dispatcher {
             lane.dispatch();
             slow = slow == null ? lane.slowNode() : slow;
         }
+        sayIfSenderLags();
         // A node that is cut off from its peers still answers pings. Only the others can tell that it no longer leads.
         // An idle writer asks too, or it would know none of the nodes once they had all been replaced.
         boolean urgent = slow != null || horizon.awaited();
         if (horizon.unrequested() || nodes.nowNs() - refreshedNs >= (urgent ? URGENT_REFRESH_NS : ROUTINE_REFRESH_NS)) {
             refreshRoute(slow);
+        }
+    }
+
+    /** One slow partition can fill the room. The program's readings then wait for all, while the other lanes look idle. */
+    private void sayIfSenderLags() {
+        if (nodes.nowNs() - noticedNs >= Lane.NOTICE_INTERVAL_NS && outbox.senderLagNs() >= Lane.HELD_UP_NS) {
+            noticedNs = nodes.nowNs();
+            nodes.tell(
+                    nodes.best(List.of()),
+                    notices++,
+                    new Message.Waiting(streamId, Message.Waiting.EVERY_PARTITION, outbox.unansweredSlides()));
         }
     }
 

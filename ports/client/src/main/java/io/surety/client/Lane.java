@@ -32,9 +32,9 @@ final class Lane {
     private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
 
     /** After so long without catching up, the lane says which seconds it is held up with, and again at each interval. */
-    private static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
+    static final long HELD_UP_NS = Duration.ofMillis(500).toNanos();
 
-    private static final long NOTICE_INTERVAL_NS = Duration.ofMillis(250).toNanos();
+    static final long NOTICE_INTERVAL_NS = Duration.ofMillis(250).toNanos();
 
     // Carrying large batches again and again would keep a struggling cluster from ever answering one.
     private static final long BACKOFF_NS_A_ROW = 2000;
@@ -207,20 +207,14 @@ final class Lane {
         foundNothing = false;
     }
 
-    /**
-     * Seconds close in order, so those in flight stand for the queue behind them. A second node is told too, since the
-     * first may be the hold-up, and may still answer pings.
-     */
+    /** A queued batch may have older readings than those in flight. */
     private void sayWhatWaits() {
-        NodeLink node = chooseNode();
-        List<Long> slides = flights.stream()
-                .flatMap(flight -> flight.batch.readings.slides().stream())
+        List<Long> slides = Stream.concat(
+                        flights.stream().flatMap(flight -> flight.batch.readings.slides().stream()),
+                        outbox.unsentSlides(partition).stream())
                 .distinct()
                 .toList();
-        Stream.of(node, nodes.inTurn(partition + notices++))
-                .filter(Objects::nonNull)
-                .distinct()
-                .forEach(told -> told.request(new Message.Waiting(streamId, partition, slides), _ -> {}));
+        nodes.tell(chooseNode(), partition + notices++, new Message.Waiting(streamId, partition, slides));
     }
 
     /** All lanes tick together, so that their batches share the nodes' wake-ups, messages and forced writes. */

@@ -2,14 +2,17 @@ package io.surety.client;
 
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that the client belongs to, the nodes by which it may reach it, and its clock. Owned by the client's loop. */
@@ -124,6 +127,14 @@ final class Nodes {
     /** Each node in turn, alive or not. */
     NodeLink inTurn(int turn) {
         return List.copyOf(links.values()).get(turn % links.size());
+    }
+
+    /** The node whose turn it is hears the notice too, since the first may be the hold-up, and may still answer pings. */
+    void tell(@Nullable NodeLink first, int turn, Message.Waiting notice) {
+        Stream.of(first, inTurn(turn))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(told -> told.request(notice, _ -> {}));
     }
 
     void close() {

@@ -11,6 +11,7 @@ import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
 import io.surety.protocol.wire.Frame;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +59,10 @@ final class Outbox {
     private final long spareRows;
 
     private final SendRoom room;
+    private final SenderLag lag = new SenderLag(System.nanoTime());
+
+    /** The sends that are waiting for room. */
+    private final List<ReadingBatch> heldBack = new ArrayList<>();
     /** By partition number. */
     private final Map<Integer, Backlog> unsent = new HashMap<>();
 
@@ -115,6 +120,24 @@ final class Outbox {
         return !queueOf(partition).isEmpty();
     }
 
+    synchronized List<Long> unsentSlides(int partition) {
+        return slidesOf(queueOf(partition).stream().map(batch -> batch.readings));
+    }
+
+    /** How far the program is behind for having waited for room. */
+    synchronized long senderLagNs() {
+        return lag.ns(System.nanoTime());
+    }
+
+    /** Those of all the readings that it has been offered and that have no verdict. */
+    synchronized List<Long> unansweredSlides() {
+        return slidesOf(Stream.concat(unanswered.stream().map(batch -> batch.readings), heldBack.stream()));
+    }
+
+    private static List<Long> slidesOf(Stream<ReadingBatch> batches) {
+        return batches.flatMap(batch -> batch.slides().stream()).distinct().toList();
+    }
+
     synchronized List<Integer> takeStirred() {
         List<Integer> taken = List.copyOf(stirred);
         stirred.clear();
@@ -149,7 +172,7 @@ final class Outbox {
 
     private synchronized CompletableFuture<Verdicts> add(
             ReadingBatch batch, Layout seen, RowsByRange presorted, Runnable wakeDispatcher) {
-        awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
+        awaitRoom(batch);
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
@@ -300,11 +323,18 @@ final class Outbox {
         notifyAll();
     }
 
-    private void awaitRoom(long bytes) {
-        SendRoom.Turn turn = room.join(bytes);
+    private void awaitRoom(ReadingBatch batch) {
+        SendRoom.Turn turn = room.join(MergedBatch.leastBytes(schema, batch.size()));
         try {
             while (!closed && !turn.tryEnter()) {
-                wait(turn.patienceMs());
+                heldBack.add(batch);
+                lag.beginWait(System.nanoTime());
+                try {
+                    wait(turn.patienceMs());
+                } finally {
+                    lag.endWait(System.nanoTime());
+                    heldBack.remove(batch);
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -217,6 +217,50 @@ class StreamWriterTest {
     }
 
     @Test
+    void namesAnOlderSecondThatIsQueuedBehindThoseInFlight() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withBatchesInFlight(1));
+        ReadingBatch older = readings(1, 1);
+        older.longs(0)[0] = 2_500;
+
+        assertNamesWhileStuck(writer, readings(1, 1), older, 3);
+    }
+
+    @Test
+    void namesTheSecondOfASendThatWaitsForRoomWhichAnotherPartitionHasFilled() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withMaxPendingBytes(1000));
+        List<ReadingBatch.Part> parts = readings(0, 1_000).split(FakeGateway.PARTITIONS);
+        ReadingBatch heldBack = parts.getLast().readings();
+        heldBack.longs(0)[0] = 2_500;
+
+        assertNamesWhileStuck(writer, parts.getFirst().readings(), heldBack, 3);
+    }
+
+    private void assertNamesWhileStuck(StreamWriter writer, ReadingBatch stuck, ReadingBatch later, long slide)
+            throws InterruptedException {
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> {
+            arrived.complete(null);
+            return gate;
+        });
+        var _ = writer.send(stuck);
+        arrived.join();
+        Thread sender =
+                Thread.ofPlatform().daemon().start(() -> writer.send(later).join());
+        for (int looks = 0;
+                looks < 2_000 && cluster.gateways.stream().noneMatch(gateway -> gateway.awaitedSlides.contains(slide));
+                looks++) {
+            Thread.sleep(10);
+        }
+        gate.complete(null);
+        sender.join();
+
+        assertThat(cluster.gateways)
+                .flatExtracting(gateway -> gateway.awaitedSlides)
+                .contains(slide);
+    }
+
+    @Test
     void saysFutureIfEveryAttemptCarriedASightingBeforeTheRow() throws IOException {
         assertThat(resendAsFuture(1999).join().of(0)).isEqualTo(Verdict.FUTURE);
     }

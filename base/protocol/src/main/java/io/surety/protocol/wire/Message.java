@@ -41,7 +41,10 @@ public sealed interface Message {
     record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) implements Message {}
 
     /** Says that the sender is held up with a partition's readings of these slides. The reply is a {@link Pong}. */
-    record Waiting(long streamId, int partition, List<Long> slides) implements Message {}
+    record Waiting(long streamId, int partition, List<Long> slides) implements Message {
+        /** Any number that the stream does not have means the same. */
+        public static final int EVERY_PARTITION = Integer.MAX_VALUE;
+    }
 
     /** The verdicts of an {@link Ingest}. */
     record Judged(Verdicts verdicts) implements Message {}

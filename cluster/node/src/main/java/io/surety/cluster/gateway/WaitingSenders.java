@@ -189,12 +189,16 @@ final class WaitingSenders {
     /** Around a split, the rows may belong to the partition's parent or children. */
     private void tell(StreamEntry stream, int number, SortedSet<Long> slides) {
         HashRange keys = stream.partition(number).map(PartitionEntry::keys).orElse(HashRange.ALL);
+        long firstUndue = stream.timetable().dueThrough(links.clock().nowMs()) + 1;
         // Readings that come once their second is due keep it open for the lateness anyway, so patience then costs
         // nothing.
-        boolean due =
-                slides.first() <= stream.timetable().dueThrough(links.clock().nowMs());
         long extraMs = Math.clamp(stream.schema().latenessMs() - AwaitedSlides.NOTICE_LASTS_MS, 0, LONGEST_BACKOFF_MS);
-        tell(stream, keys, List.copyOf(slides), due ? extraMs : 0);
+        if (slides.first() < firstUndue) {
+            tell(stream, keys, List.copyOf(slides.headSet(firstUndue)), extraMs);
+        }
+        if (slides.last() >= firstUndue) {
+            tell(stream, keys, List.copyOf(slides.tailSet(firstUndue)), 0);
+        }
     }
 
     private void tell(StreamEntry stream, HashRange keys, List<Long> slides, long extraMs) {
