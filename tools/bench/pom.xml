@@ -50,6 +50,9 @@
   <build>
     <resources>
       <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
         <directory>../../examples</directory>
         <targetPath>io/surety/bench</targetPath>
         <includes>

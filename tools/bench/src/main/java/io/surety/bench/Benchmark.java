@@ -24,6 +24,7 @@ public final class Benchmark {
     private final Settings settings;
     private final ClusterApi api;
     private final Site site;
+    private final Ordeal ordeal;
     private final Consumer<String> progress;
     private final int latenessSeconds;
     private final int settleSeconds;
@@ -36,6 +37,7 @@ public final class Benchmark {
             Settings settings,
             ClusterApi api,
             Site site,
+            Ordeal ordeal,
             boolean stages,
             int settleSeconds,
             Consumer<String> progress) {
@@ -44,6 +46,7 @@ public final class Benchmark {
         this.settings = settings;
         this.api = api;
         this.site = site;
+        this.ordeal = ordeal;
         this.progress = progress;
         latenessSeconds = settings.voltline().latenessSeconds();
     }
@@ -60,6 +63,13 @@ public final class Benchmark {
      */
     public static Report run(Settings settings, Site site, boolean stages, int settleSeconds, Consumer<String> progress)
             throws IOException, InterruptedException {
+        return run(settings, site, new Faults(settings, progress), stages, settleSeconds, progress);
+    }
+
+    /** The same, with other faults than pauses and kills. */
+    public static Report run(
+            Settings settings, Site site, Ordeal ordeal, boolean stages, int settleSeconds, Consumer<String> progress)
+            throws IOException, InterruptedException {
         boolean nodesChange = settings.faults() > 0 || settings.scenario() == Scenario.RESIZE;
         if (stages
                 && (nodesChange
@@ -74,7 +84,7 @@ public final class Benchmark {
         }
         return settings.scenario() == Scenario.RAMP
                 ? Ramp.run(settings, site, progress)
-                : new Benchmark(settings, site.api(), site, stages, settleSeconds, progress).run();
+                : new Benchmark(settings, site.api(), site, ordeal, stages, settleSeconds, progress).run();
     }
 
     private Report run() throws IOException, InterruptedException {
@@ -82,7 +92,8 @@ public final class Benchmark {
         StageMeter.prepare(profiled);
         boolean live = settings.scenario().live();
         long fillSeconds = settings.fillSeconds();
-        long start = Session.nowSecond() - fillSeconds - (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
+        long backSeconds = fillSeconds + (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
+        long start = Session.nowSecond() - (timesArrival() ? 0 : backSeconds);
         try (Session session = new Session(api, settings, start, progress)) {
             long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
@@ -99,6 +110,11 @@ public final class Benchmark {
             report.put("wrong", findings.wrong());
         }
         return report;
+    }
+
+    /** Whether the first results count, when the whole load has come at once onto a new cluster. */
+    private boolean timesArrival() {
+        return settings.scenario() == Scenario.EVENTS && settings.fillSeconds() == 0;
     }
 
     private void describe() {
@@ -122,6 +138,10 @@ public final class Benchmark {
         session.feed(Long.MAX_VALUE);
         session.goLive();
         session.subscribeAsSet();
+        Phases phases = new Phases();
+        if (timesArrival()) {
+            phases.begin("arrival");
+        }
         long from = aligned(session, Session.nowSecond() + Math.max(SETTLE_SECONDS, settleSeconds));
         Silence silence = settings.scenario() == Scenario.SILENCE ? new Silence(from, settings.seconds()) : null;
         if (silence != null) {
@@ -130,7 +150,6 @@ public final class Benchmark {
         progress.accept("live; timing starts in " + (from - Session.nowSecond()) + " s");
         session.awaitResults(from - latenessSeconds - 1);
         WallClock.sleepUntil(from);
-        Faults faults = new Faults();
         Lap stages = timeStages(session);
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
@@ -138,7 +157,7 @@ public final class Benchmark {
                 if (silence != null) {
                     WallClock.sleepUntil(from + silence.seconds() / 2);
                 }
-                faults.inflict(cluster, settings, progress);
+                ordeal.inflict(cluster, session, phases, report);
             }
             if (settings.scenario() == Scenario.RECONNECT) {
                 report.put("reconnect_ms", session.reconnectHomes());
@@ -171,8 +190,9 @@ public final class Benchmark {
             stages.end();
             session.finish(lastEnd);
             stopwatch.addAcknowledgements(report);
-            ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);
-            figures.addDelays(latenessSeconds * 1000L, faults, report);
+            long firstEnd = timesArrival() ? session.startSecond() + 1 : from - latenessSeconds + 1;
+            ResultFigures figures = new ResultFigures(session, firstEnd, lastEnd);
+            figures.addDelays(latenessSeconds * 1000L, phases, report);
             figures.addLabels(report);
             if (silence != null) {
                 figures.addSilence(silence, latenessSeconds * 1000L, report, progress);

@@ -7,9 +7,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -19,17 +18,17 @@ import org.HdrHistogram.Histogram;
 record ResultFigures(Session session, long fromEnd, long lastEnd) {
     private static final int SLOWEST_SHOWN = 12;
 
-    void addDelays(long latenessMs, Faults faults, Report report) {
+    void addDelays(long latenessMs, Phases phases, Report report) {
         Histogram exactMicros = new Histogram(3);
         Histogram earlyMicros = new Histogram(3);
-        Map<Faults.Phase, Long> worstMicros = new EnumMap<>(Faults.Phase.class);
+        Map<String, Long> worstMicros = new LinkedHashMap<>();
         for (Subscriber subscriber : session.subscribers()) {
             for (long end = fromEnd; end <= lastEnd; end++) {
                 long closeMs = end * 1000 + latenessMs;
                 if (subscriber.task().exact()) {
                     long micros = micros(subscriber.delay(end, closeMs));
                     exactMicros.recordValue(micros);
-                    faults.phaseAt(closeMs).ifPresent(phase -> worstMicros.merge(phase, micros, Math::max));
+                    phases.at(closeMs).ifPresent(phase -> worstMicros.merge(phase, micros, Math::max));
                 } else {
                     earlyMicros.recordValue(micros(subscriber.delay(end, end * 1000)));
                 }
@@ -38,8 +37,7 @@ record ResultFigures(Session session, long fromEnd, long lastEnd) {
         report.put("result_p50_ms", exactMicros.getValueAtPercentile(50) / 1e3, 1);
         report.put("result_p99_ms", exactMicros.getValueAtPercentile(99) / 1e3, 1);
         report.put("result_max_ms", exactMicros.getMaxValue() / 1e3, 1);
-        worstMicros.forEach(
-                (phase, micros) -> report.put(phase.name().toLowerCase(Locale.ROOT) + "_max_ms", micros / 1e3, 1));
+        worstMicros.forEach((phase, micros) -> report.put(phase + "_max_ms", micros / 1e3, 1));
         report.put("now_p99_ms", earlyMicros.getValueAtPercentile(99) / 1e3, 1);
     }
 

@@ -125,6 +125,11 @@ public final class Session implements AutoCloseable {
         await("the result for " + windowEnd, () -> windowEnd - newest());
     }
 
+    /** Waits until results come within a second of their close. */
+    public void awaitCaughtUp() throws IOException, InterruptedException {
+        await("the present", COLD_MS, () -> nowSecond() - voltline.latenessSeconds() - newest());
+    }
+
     /** Sends no second from {@code lastEnd} on that it has not begun, and waits for all verdicts and that result. */
     public void finish(long lastEnd) throws IOException, InterruptedException {
         feeder.endAt(lastEnd);
@@ -192,9 +197,11 @@ public final class Session implements AutoCloseable {
     }
 
     private void subscribe(Task task, long from, long first, Results.RowMode rows, Consumer<Results.Line> consumer) {
-        Results.Builder request = Results.of(api.urls(), api.credentials(), task.name())
-                .from(from)
-                .connections(settings.connections());
+        Results.Builder request =
+                Results.of(api.urls(), api.credentials(), task.name()).from(from);
+        if (settings.connections() > 0) {
+            request.connections(settings.connections());
+        }
         subscribers.add(new Subscriber(task, request, first, rows, consumer).start());
     }
 

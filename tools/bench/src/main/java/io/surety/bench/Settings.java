@@ -12,7 +12,7 @@ import io.surety.workload.Profile;
  * @param seconds of event time that are timed; a run with faults also lasts until they are done
  * @param batchPlugs the plugs whose readings are handed to the client together
  * @param subscribers to each task
- * @param connections how many nodes each subscriber listens to at once
+ * @param connections how many nodes each subscriber listens to at once; 0 leaves that to the client
  * @param checkedHomes at least this many homes have their rows checked
  * @param textKeys whether the keys are VARCHAR, and are sent as their digits
  */
@@ -63,8 +63,8 @@ public record Settings(
                 faults == 0 || (scenario.live() && scenario != Scenario.RAMP && scenario != Scenario.RESIZE),
                 scenario + " takes no faults");
         require(
-                batchPlugs >= 1 && subscribers >= 1 && connections >= 1 && checkedHomes >= 1,
-                "the batch, subscribers, connections and checked homes must each be at least 1");
+                batchPlugs >= 1 && subscribers >= 1 && connections >= 0 && checkedHomes >= 1,
+                "the batch, subscribers and checked homes must each be at least 1, and connections not negative");
         require(rows != Results.RowMode.NONE, "rows must be all or changes, or they could not be checked");
     }
 

@@ -27,6 +27,11 @@ public final class Site implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
+    /** Starts a cluster in a directory. */
+    public interface Starter {
+        LocalCluster start(Path dir) throws IOException, InterruptedException;
+    }
+
     public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Deque<Cleanup> cleanups = new ArrayDeque<>();
@@ -42,10 +47,14 @@ public final class Site implements AutoCloseable {
     public static Site local(
             List<String> surety, Path parent, int nodeCount, int port, int nodeCores, boolean keepFiles, boolean tls)
             throws IOException, InterruptedException {
+        return local(parent, keepFiles, dir -> LocalCluster.start(surety, dir, nodeCount, port, nodeCores, tls));
+    }
+
+    public static Site local(Path parent, boolean keepFiles, Starter starter) throws IOException, InterruptedException {
         Path dir = Files.createTempDirectory(Files.createDirectories(parent), "surety-bench-");
         Site site = new Site();
         try {
-            site.startCluster(surety, dir, nodeCount, port, nodeCores, keepFiles, tls);
+            site.startCluster(dir, keepFiles, starter);
             return site;
         } catch (IOException | InterruptedException | RuntimeException e) {
             site.close();
@@ -104,13 +113,12 @@ public final class Site implements AutoCloseable {
     }
 
     /** Holds the lock, so that the files are not deleted under nodes that are starting. */
-    private synchronized void startCluster(
-            List<String> surety, Path dir, int nodeCount, int port, int nodeCores, boolean keepFiles, boolean tls)
+    private synchronized void startCluster(Path dir, boolean keepFiles, Starter starter)
             throws IOException, InterruptedException {
         if (!keepFiles) {
             cleanups.push(() -> Directories.delete(dir));
         }
-        LocalCluster started = LocalCluster.start(surety, dir, nodeCount, port, nodeCores, tls);
+        LocalCluster started = starter.start(dir);
         cleanups.push(started::close);
         cluster = started;
         api = started.api();

@@ -8,6 +8,10 @@ import io.surety.bench.Report;
 import io.surety.bench.Scenario;
 import io.surety.bench.Settings;
 import io.surety.bench.Site;
+import io.surety.bench.cluster.LocalCluster;
+import io.surety.bench.events.Events;
+import io.surety.bench.events.Grounds;
+import io.surety.bench.events.Isolation;
 import io.surety.cli.local.ProcessCluster;
 import io.surety.client.Results;
 import io.surety.workload.Profile;
@@ -19,10 +23,14 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Commits are timed against each other with this command: add options and figures, but change none. */
 @Command(
@@ -75,7 +83,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--faults",
             paramLabel = "N",
-            description = "Faults, in a live scenario. Default: 24 for faults, 63 for pairs, otherwise none.")
+            description =
+                    "Faults, in a live scenario. Default: 24 for faults, 22 for events, 63 for pairs, otherwise none.")
     private @Nullable Integer faults;
 
     @Option(
@@ -164,6 +173,12 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--plot", paramLabel = "FILE", description = "For ramp: where to write its timeline as SVG.")
     private @Nullable Path plot;
 
+    @ArgGroup(validate = false, heading = "For events:%n")
+    private @Nullable EventOptions events;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (plot != null && scenario != Scenario.RAMP) {
@@ -174,6 +189,12 @@ final class BenchCommand implements Callable<Integer> {
         }
         if (launcher != null && urls != null) {
             throw new IllegalArgumentException("--launcher starts nodes, so it takes no --nodes");
+        }
+        if (scenario == Scenario.EVENTS) {
+            return runEvents(Objects.requireNonNullElseGet(events, EventOptions::new));
+        }
+        if (events != null) {
+            throw new IllegalArgumentException("only events takes kinds, zones and their options");
         }
         if (scenario == Scenario.EXAMPLES) {
             return runExamples();
@@ -187,6 +208,24 @@ final class BenchCommand implements Callable<Integer> {
         }
         System.out.println(report);
         return report.right() ? 0 : 1;
+    }
+
+    private int runEvents(EventOptions options) throws IOException, InterruptedException {
+        if (urls != null) {
+            throw new IllegalArgumentException("events starts a cluster of its own, and takes no --nodes");
+        }
+        if (Isolation.isWanted()) {
+            CommandLine line = Objects.requireNonNull(spec).root().commandLine();
+            return Isolation.runAgain(Main.class, line.getParseResult().originalArgs());
+        }
+        Settings settings = settings(scenario);
+        Grounds grounds = options.grounds(nodeCount);
+        Events ordeal = options.events(grounds, settings);
+        try (Site site = startCluster(at -> grounds.start(surety(), at, port, nodeCores, tls))) {
+            Report report = Benchmark.run(settings, site, ordeal, stages, settleSeconds, Progress::logWithTime);
+            System.out.println(report);
+            return report.right() && "0".equals(report.figures().get("refused_on_time")) ? 0 : 1;
+        }
     }
 
     private int runExamples() throws IOException, InterruptedException {
@@ -215,18 +254,25 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private Site startCluster() throws IOException, InterruptedException {
+        return startCluster(at -> LocalCluster.start(surety(), at, nodeCount, port, nodeCores, tls));
+    }
+
+    private Site startCluster(Site.Starter starter) throws IOException, InterruptedException {
         Redundancy redundancy = survive.forNodes(nodeCount).unless(null, computing);
         if (scenario == Scenario.PAIRS && redundancy.survive() < 2) {
             throw new IllegalArgumentException("pairs needs --node-count 7, or five nodes and --survive 2");
         }
-        List<String> surety = launcher == null
-                ? ProcessCluster.suretyCommand()
-                : List.of(launcher.toAbsolutePath().toString());
-        Site site = Site.local(surety, dir, nodeCount, port, nodeCores, keep, tls);
+        Site site = Site.local(dir, keep, starter);
         if (!redundancy.equals(Redundancy.usualFor(nodeCount))) {
             SurviveCommand.change(site.api(), redundancy, Progress::logWithTime);
         }
         return site;
+    }
+
+    private List<String> surety() throws IOException {
+        return launcher == null
+                ? ProcessCluster.suretyCommand()
+                : List.of(launcher.toAbsolutePath().toString());
     }
 
     private Settings settings(Scenario played) {
@@ -251,7 +297,9 @@ final class BenchCommand implements Callable<Integer> {
                 fleet.batchPlugs,
                 rows,
                 subscribers,
-                Objects.requireNonNullElse(connections, scenario == Scenario.PAIRS ? 3 : faultCount > 0 ? 2 : 1),
+                Objects.requireNonNullElse(
+                        connections,
+                        scenario == Scenario.PAIRS ? 3 : scenario == Scenario.EVENTS ? 0 : faultCount > 0 ? 2 : 1),
                 Objects.requireNonNullElse(checkedHomes, affordableHomes),
                 textKeys);
     }

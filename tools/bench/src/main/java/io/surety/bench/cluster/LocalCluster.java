@@ -13,19 +13,28 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Node processes on this machine, formed by {@code surety cluster up}, and the faults that they can be given. Nodes are
+ * Node processes on this machine, and the faults that they can be given. Nodes are
  * numbered from 0. Closing it, or the end of this JVM, kills them and leaves their files.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int PORTS_PER_NODE = 10;
+    private static final int PEER_PORT_OFFSET = 2;
+
+    /** Where a node runs. The prefix comes before its command. */
+    public record Machine(List<String> prefix, String host, int port, String zone) {}
+
+    private interface Forming {
+        void form(LocalCluster cluster) throws IOException, InterruptedException;
+    }
 
     /** A node as cluster.json describes it. */
     private record Node(String id, String url, long pid, String dir, List<String> command) {}
@@ -64,10 +73,21 @@ public final class LocalCluster implements AutoCloseable {
         if (tls) {
             up.add("--tls");
         }
-        LocalCluster cluster = new LocalCluster(dir, up, nodeCount, nodeCores);
+        return formed(new LocalCluster(dir, up, nodeCount, nodeCores), LocalCluster::resume);
+    }
+
+    /** Forms a new cluster of nodes that have addresses of their own, as {@code surety init} does. It cannot resume. */
+    public static LocalCluster form(List<String> surety, Path dir, List<Machine> machines, int nodeCores, boolean tls)
+            throws IOException, InterruptedException {
+        return formed(
+                new LocalCluster(dir, List.of(), machines.size(), nodeCores),
+                cluster -> cluster.init(surety, machines, tls));
+    }
+
+    private static LocalCluster formed(LocalCluster cluster, Forming forming) throws IOException, InterruptedException {
         Runtime.getRuntime().addShutdownHook(cluster.exitHook);
         try {
-            cluster.resume();
+            forming.form(cluster);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();
@@ -183,13 +203,16 @@ public final class LocalCluster implements AutoCloseable {
         children.clear();
     }
 
+    /** Asks every node to stop, and waits until they have. */
+    public synchronized void stopAll() {
+        running.forEach(ProcessHandle::destroy);
+        running.forEach(process -> process.onExit().join());
+    }
+
     /** Starts a node that was killed. It serves some time later. */
     public synchronized void restart(int node) throws IOException {
         requireDead(node);
-        List<String> command = new ArrayList<>(pinning.isEmpty() ? List.of() : pinning.get(node));
-        command.addAll(nodes.get(node).command());
-        running.set(
-                node, spawn(command, dir.resolve(nodes.get(node).id() + ".log")).toHandle());
+        running.set(node, launch(node));
     }
 
     /** Empties the disk of a node that was killed. */
@@ -219,6 +242,60 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         killForGood();
         ExitHooks.remove(exitHook);
+    }
+
+    private ProcessHandle launch(int node) throws IOException {
+        List<String> command = new ArrayList<>(pinning.isEmpty() ? List.of() : pinning.get(node));
+        command.addAll(nodes.get(node).command());
+        return spawn(command, dir.resolve(nodes.get(node).id() + ".log")).toHandle();
+    }
+
+    private void init(List<String> surety, List<Machine> machines, boolean tls)
+            throws IOException, InterruptedException {
+        nodes = IntStream.range(0, machines.size())
+                .mapToObj(node -> describe(surety, machines, node, tls))
+                .toList();
+        List<String> init = new ArrayList<>(surety);
+        init.addAll(List.of("init", "--single-machine"));
+        init.addAll(urls());
+        if (tls) {
+            init.addAll(List.of("--secrets", dir.resolve("secrets").toString()));
+            runToEnd(Stream.concat(init.stream(), Stream.of("--secrets-only")).toList());
+        }
+        synchronized (this) {
+            for (int node = 0; node < nodes.size(); node++) {
+                running.add(launch(node));
+            }
+        }
+        for (String url : urls()) {
+            var _ = api().at(List.of(url)).withPatience(START_PATIENCE).get("/metrics");
+        }
+        runToEnd(init);
+        awaitServing();
+    }
+
+    private Node describe(List<String> surety, List<Machine> machines, int node, boolean tls) {
+        Machine machine = machines.get(node);
+        String id = "node" + (node + 1);
+        String seeds = machines.stream()
+                .filter(other -> !other.equals(machine))
+                .map(other -> other.host() + ":" + (other.port() + PEER_PORT_OFFSET))
+                .collect(Collectors.joining(","));
+        List<String> command = new ArrayList<>(machine.prefix());
+        command.addAll(surety);
+        command.addAll(List.of("node", "--id", id, "--dir", dir.resolve(id).toString(), "--seeds", seeds));
+        command.addAll(List.of("--listen", machine.host(), "--port", "" + machine.port(), "--zone", machine.zone()));
+        command.add(tls ? "--secrets=" + dir.resolve("secrets/nodes").resolve(machine.host()) : "--insecure");
+        String url = (tls ? "https://" : "http://") + machine.host() + ":" + machine.port();
+        return new Node(id, url, 0, dir.resolve(id).toString(), command);
+    }
+
+    private void runToEnd(List<String> command) throws IOException, InterruptedException {
+        Path log = dir.resolve("init.log");
+        Process process = spawn(command, log);
+        if (!process.waitFor(START_PATIENCE) || process.exitValue() != 0) {
+            throw new IOException("the cluster did not start:\n" + Files.readString(log));
+        }
     }
 
     private void restartAll() throws IOException, InterruptedException {
