@@ -144,6 +144,9 @@ public interface Gateway {
 
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 
+    /** Reads a stream or table back. Only closed seconds are read, so the same query always gives the same lines. */
+    CompletableFuture<PastLines> read(String stream, PastQuery query);
+
     /** The budget to which requests and replies are charged. */
     HeapBudget heap();
 

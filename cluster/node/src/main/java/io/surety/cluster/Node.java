@@ -9,6 +9,8 @@ import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
 import io.surety.api.NodeSettings;
+import io.surety.api.PastLines;
+import io.surety.api.PastQuery;
 import io.surety.api.RecordReport;
 import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
@@ -226,6 +228,11 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return serve(requests -> requests.subscribe(task, query));
+    }
+
+    @Override
+    public CompletableFuture<PastLines> read(String stream, PastQuery query) {
+        return serve(requests -> requests.past().start(stream, query));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.OpenSsl;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
+import io.surety.client.Past;
 import io.surety.client.Results;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
@@ -37,6 +38,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -128,6 +130,17 @@ class AccessTest {
         assertThat(outcomes(as(Role.INGEST))).containsExactly("ok", "ok", "ok", "forbidden", "forbidden", "forbidden");
         assertThat(gateway.calls).isEmpty();
         assertThat(outcomes(as(Role.ADMIN))).containsOnly("ok");
+    }
+
+    @Test
+    void thePastNeedsTheReadToken() throws Throwable {
+        for (Role role : List.of(Role.INGEST, Role.READ)) {
+            Past.Builder past = Past.of(urls, as(role), "absent");
+            assertThat(List.of(
+                            outcome(() -> past.rows().close()),
+                            outcome(() -> past.readings(Instant.EPOCH).close())))
+                    .containsOnly(role == Role.READ ? "not_found" : "forbidden");
+        }
     }
 
     @Test

@@ -11,6 +11,8 @@ import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
+import io.surety.api.PastLines;
+import io.surety.api.PastQuery;
 import io.surety.api.RecordReport;
 import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
@@ -53,6 +55,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -317,6 +320,14 @@ final class FakeGateway implements Gateway {
                 subscriptionClosed.complete(null);
             }
         });
+    }
+
+    volatile BiFunction<String, PastQuery, CompletableFuture<PastLines>> onRead =
+            (stream, _) -> CompletableFuture.failedFuture(new SuretyException(ErrorCode.NOT_FOUND, stream));
+
+    @Override
+    public CompletableFuture<PastLines> read(String stream, PastQuery query) {
+        return onRead.apply(stream, query);
     }
 
     @Override

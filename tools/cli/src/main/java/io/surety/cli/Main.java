@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             DeleteCommand.class,
             IngestCommand.class,
             ResultsCommand.class,
+            ReadCommand.class,
             StatusCommand.class,
             RecordCommand.class,
             GenerateCommand.class,

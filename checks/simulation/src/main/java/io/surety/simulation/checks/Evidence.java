@@ -51,6 +51,7 @@ public final class Evidence {
         Set<Reading> counted = AcknowledgedReadingsCountOnce.check(evidence);
         counted.forEach(evidence.truth::save);
         LateReadingsAreRefused.check(evidence, counted);
+        ThePastIsWhatWasSaved.check(evidence, counted);
         ResultsAreInOrderAndTrue.check(evidence);
         LabelsKeepTheContract.check(evidence);
         SilentHomesAreAccountedFor.check(evidence);

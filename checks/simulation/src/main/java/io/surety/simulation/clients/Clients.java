@@ -17,6 +17,7 @@ import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** All of a scenario's users. */
 public final class Clients {
@@ -32,6 +33,7 @@ public final class Clients {
     private final Operator operator;
     private final Fleet fleet;
     private final Meters meters;
+    private final Historian historian;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     /** The senders of the route in use. Those of earlier routes go on until they have their verdicts. */
@@ -48,6 +50,7 @@ public final class Clients {
         this.clock = new StreamClock(calls, history);
         this.moments = new Moments(calls);
         this.operator = new Operator(calls, history, clock, moments);
+        this.historian = new Historian(calls, history, clock);
         this.fleet = new Fleet(dice, setup);
         this.meters = new Meters(dice, setup.meters(), setup.closesEarly());
     }
@@ -85,6 +88,7 @@ public final class Clients {
             simulation.runFor(WARM_UP_SECONDS * 1000L);
         }
         simulation.runFor(setup.historySeconds() * 1000L);
+        historian.start();
     }
 
     public void changeManifestWithin(int ms) {
@@ -115,16 +119,16 @@ public final class Clients {
     public void readToTheEnd() {
         long last = history.attempts.stream().mapToLong(Attempt::slide).max().orElseThrow() + 1;
         subscribers.forEach(subscriber -> subscriber.finishAt(last));
+        historian.finishAt(last);
         if (!clock.live()) {
             clock.stop(() -> clock.advanceTo(last * 1000 + history.longestLatenessMs(), () -> {}));
         }
     }
 
     public List<String> unread() {
-        return subscribers.stream()
-                .filter(subscriber -> !subscriber.done())
-                .map(Subscriber::toString)
-                .toList();
+        Stream<String> following =
+                subscribers.stream().filter(subscriber -> !subscriber.done()).map(Subscriber::toString);
+        return Stream.concat(following, historian.unread().stream()).toList();
     }
 
     private void subscribe(Task task) {

@@ -39,6 +39,10 @@ public final class History {
     public final List<Attempt> attempts = new ArrayList<>();
     public final List<Reply> replies = new ArrayList<>();
     public final List<Session> sessions = new ArrayList<>();
+    public final List<ReadBack> readBacks = new ArrayList<>();
+    /** For each {@code oldest} that a read of the past was told, the latest that the stream's clock can have shown. */
+    public final Map<Long, Long> readsGoneBefore = new HashMap<>();
+
     public final List<CutOff> cutOffs = new ArrayList<>();
     public final List<Survivable> survivable = new ArrayList<>();
     public final List<Deletion> deletions = new ArrayList<>();

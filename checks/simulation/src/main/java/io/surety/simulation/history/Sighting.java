@@ -22,6 +22,7 @@ public enum Sighting {
     OVERLOAD,
     OUTAGE,
     GONE,
+    READ_BACK,
     SPLIT,
     BOUNDARIES_MOVED,
     DELETED,

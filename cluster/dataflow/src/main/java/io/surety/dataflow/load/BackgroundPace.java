@@ -37,10 +37,16 @@ public final class BackgroundPace {
 
     private static final long SLIDE_MS = 1_000;
 
+    /** Brief reads of the past need no rest while they use less of one core than this, since somebody is waiting. */
+    private static final double BRIEF_SHARE = 0.1;
+    /** They may spend that much ahead, which is a second's work. */
+    private static final long BRIEF_AHEAD_US = 10_000_000;
+
     private final Clock clock;
     private final int cores;
     private final DoubleAdder computedMs = new DoubleAdder();
     private final AtomicLong paidUpAtUs;
+    private final AtomicLong briefPaidUpAtUs = new AtomicLong(Long.MIN_VALUE);
     private volatile double liveShare = MOST_BUSY / 2;
     private volatile double mostBusy = MOST_BUSY;
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
@@ -105,6 +111,16 @@ public final class BackgroundPace {
     public long restAfterComputing(double cpuMs) {
         computedMs.add(cpuMs);
         return restAfter(cpuMs);
+    }
+
+    /** The same for a step of a client's read of the past, which may be a brief one. */
+    public long restAfterReading(double cpuMs, boolean brief) {
+        long nowUs = clock.monotonicMs() * 1000;
+        if (!brief || isStopped() || briefPaidUpAtUs.get() > nowUs + BRIEF_AHEAD_US) {
+            return restAfterComputing(cpuMs);
+        }
+        briefPaidUpAtUs.updateAndGet(atUs -> Math.max(atUs, nowUs) + Math.round(cpuMs * 1000 / BRIEF_SHARE));
+        return 0;
     }
 
     /** How long to rest after sending or receiving so much history. */

@@ -11,6 +11,7 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.cluster.past.PastReads;
 import io.surety.cluster.results.Subscriptions;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
@@ -55,6 +56,7 @@ public final class ClientRequests {
     private final Loop loop;
     private final ControlView control;
     private final Subscriptions subscriptions;
+    private final PastReads past;
     private final IngestRouter router;
     private final WaitingSenders waiting;
     private final PartitionSync partitions;
@@ -70,6 +72,7 @@ public final class ClientRequests {
         this.announcer = new Announcer(links, control);
         this.senders = new SenderRequests(loop, control, announcer);
         this.subscriptions = new Subscriptions(services);
+        this.past = new PastReads(services);
         this.router = new IngestRouter(links, control);
         this.waiting = new WaitingSenders(links, control);
     }
@@ -246,6 +249,10 @@ public final class ClientRequests {
                         partition,
                         batch,
                         waited));
+    }
+
+    public PastReads past() {
+        return past;
     }
 
     public CompletableFuture<Subscription> subscribe(String name, ResultQuery query) {

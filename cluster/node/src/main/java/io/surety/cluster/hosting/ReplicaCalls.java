@@ -3,6 +3,7 @@ package io.surety.cluster.hosting;
 import io.surety.cluster.partition.AwaitedSlides;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.partition.SpillFiles;
+import io.surety.cluster.past.PastCalls;
 import io.surety.cluster.range.RangeHost;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.PartitionCalls;
@@ -40,6 +41,10 @@ final class ReplicaCalls {
         rpc.serve(
                 PartitionCalls.EXTRACT,
                 request -> on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.extract(request)));
+        rpc.serve(
+                PastCalls.PAGE,
+                request -> on(
+                        request.blocks(), Hosted::loopForHistory, PartitionHost.class, host -> host.pastPage(request)));
         rpc.serve(
                 PartitionOrders.TRAFFIC,
                 blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));

@@ -1,6 +1,8 @@
 package io.surety.cluster.partition;
 
 import io.surety.backup.Cut;
+import io.surety.cluster.past.PastCalls;
+import io.surety.cluster.past.PastPages;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.PartitionCalls;
@@ -146,6 +148,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
         office.serve(PartitionCalls.LEND, capture::lend);
         office.serve(PartitionCalls.GRANT_KEYS, partition::grantKeys);
         office.serve(PartitionCalls.ROLL, partition::answer);
+        office.serve(PastCalls.CLOSED, _ -> CompletableFuture.completedFuture(PastPages.closed(partition)));
         office.serve(PartitionOrders.SYNC, this::sync);
     }
 
@@ -253,6 +256,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
 
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
         return handover.extract(counter, request);
+    }
+
+    public CompletableFuture<PastCalls.Page> pastPage(PastCalls.PageRequest request) {
+        requireCurrentLog();
+        return CompletableFuture.completedFuture(PastPages.page(services, partition, request));
     }
 
     public CompletableFuture<EarlySlide> extractEarly(PartitionCalls.EarlySlideRequest request) {

@@ -26,6 +26,11 @@ import io.surety.ingest.log.LoanRequest;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.ingest.machine.TableExtracts;
 import io.surety.ingest.machine.TableHistory;
+import io.surety.ingest.past.PageRows;
+import io.surety.ingest.past.Place;
+import io.surety.ingest.past.ReadingScan;
+import io.surety.ingest.past.TableScan;
+import io.surety.ingest.past.Wanted;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
@@ -225,6 +230,16 @@ public final class Partition {
         }
 
         return new TableExtracts(table, spec.schema(), keys, mostBytes).next(after, skipped, limit, withBase);
+    }
+
+    /** Fills a page of a read of closed slides past the floor, and says where the next page starts. */
+    public Place readBack(Wanted wanted, Place start, PageRows rows) {
+        TableHistory table = machine.table();
+        return table == null
+                ? new ReadingScan(
+                                blocks(), id -> machine.store().keys().hasReadingPast(id, start.after()), wanted, rows)
+                        .fill(start)
+                : new TableScan(table, wanted, rows).fill(start);
     }
 
     /** Whether it can number the keys of an extract with its own columns. */

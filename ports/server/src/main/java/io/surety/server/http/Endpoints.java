@@ -70,6 +70,7 @@ public final class Endpoints {
         HealthCall health = new HealthCall(gateway);
         RefusedCalls refused = new RefusedCalls(gateway, compiler);
         SenderCalls senders = new SenderCalls(gateway);
+        PastCall past = new PastCall(gateway);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -93,6 +94,8 @@ public final class Endpoints {
                         "after_failure",
                         "progress",
                         "task_id"),
+                endpoint(GET, "/v1/streams/NAME/readings", past::readings, "from", "until", "key", "progress"),
+                endpoint(GET, "/v1/streams/NAME/rows", past::rows, "as_of", "key", "progress"),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
                 new Endpoint(PUT, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::put),
                 new Endpoint(DELETE, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::delete),

@@ -195,6 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                         // Or nginx holds lines back until its buffer is full.
                         .set("x-accel-buffering", "no");
+                lines.headers().forEach(response.headers()::set);
                 HttpUtil.setTransferEncodingChunked(response, chunked);
                 HttpUtil.setKeepAlive(response, keepAlive && chunked);
                 var _ = channel.writeAndFlush(response);
@@ -205,7 +206,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     end.run();
                 } else {
                     stream = new ResultStream(channel, lines.subscription(), end);
-                    stream.start();
+                    stream.start(lines.keptAlive());
                 }
             }
         }

@@ -5,6 +5,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.server.request.Failures;
 import java.util.Arrays;
+import java.util.Map;
 
 /** What an endpoint answers. */
 sealed interface Reply {
@@ -15,8 +16,16 @@ sealed interface Reply {
         }
     }
 
-    /** JSON lines, as they come. */
-    record Lines(Subscription subscription) implements Reply {}
+    /**
+     * JSON lines, as they come.
+     *
+     * @param keptAlive whether a second with no line gets an empty one
+     */
+    record Lines(Subscription subscription, Map<String, String> headers, boolean keptAlive) implements Reply {
+        Lines(Subscription subscription) {
+            this(subscription, Map.of(), true);
+        }
+    }
 
     static Whole ok(Object value) {
         return new Whole(200, line(value));

@@ -32,11 +32,13 @@ final class ResultStream {
         this.onEnd = onEnd;
     }
 
-    void start() {
+    void start(boolean keptAlive) {
         var _ = subscription.dropped().thenRun(() -> {
             var _ = channel.close();
         });
-        keepAlive();
+        if (keptAlive) {
+            keepAlive();
+        }
         resume();
     }
 

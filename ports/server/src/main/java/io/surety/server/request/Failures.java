@@ -1,7 +1,7 @@
 package io.surety.server.request;
 
 import io.surety.api.Gateway;
-import io.surety.api.ResultsGoneException;
+import io.surety.api.GoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
@@ -66,7 +66,7 @@ public final class Failures {
                 .createObjectNode()
                 .put("error", failure.code().wireName())
                 .put("detail", failure.detail());
-        return failure instanceof ResultsGoneException gone ? error.put("oldest", gone.oldest()) : error;
+        return failure instanceof GoneException gone ? error.put("oldest", gone.oldest()) : error;
     }
 
     /** Logs why a connection is being closed, unless its client merely went away. */

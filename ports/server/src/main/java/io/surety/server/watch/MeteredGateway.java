@@ -12,6 +12,8 @@ import io.surety.api.Gateway;
 import io.surety.api.KeptBatches;
 import io.surety.api.MqttSessions;
 import io.surety.api.NodeAddress;
+import io.surety.api.PastLines;
+import io.surety.api.PastQuery;
 import io.surety.api.RecordReport;
 import io.surety.api.Redundancy;
 import io.surety.api.Refusals;
@@ -255,6 +257,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return node.subscribe(task, query);
+    }
+
+    @Override
+    public CompletableFuture<PastLines> read(String stream, PastQuery query) {
+        return node.read(stream, query);
     }
 
     @Override

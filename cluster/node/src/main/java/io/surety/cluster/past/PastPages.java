@@ -1,0 +1,67 @@
+package io.surety.cluster.past;
+
+import io.surety.cluster.services.NodeServices;
+import io.surety.dataflow.feed.Mark;
+import io.surety.ingest.past.PageRows;
+import io.surety.ingest.past.Place;
+import io.surety.ingest.past.Wanted;
+import io.surety.ingest.replica.Partition;
+import io.surety.mesh.Defects;
+import io.surety.platform.Clock;
+import io.surety.platform.Platform;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
+
+/** A replica's side of a read. Used on the replica's loop. */
+public final class PastPages {
+    /** A page holds its worker, disk reads included, for about this long. */
+    private static final long PAGE_MS = 3;
+
+    private PastPages() {}
+
+    public static PastCalls.Closed closed(Partition partition) {
+        return new PastCalls.Closed(partition.closedThrough(), partition.hold() != null);
+    }
+
+    public static PastCalls.Page page(NodeServices services, Partition partition, PastCalls.PageRequest request) {
+        Wanted wanted = request.wanted();
+        Mark mark = services.control().mark(request.blocks());
+        if (mark == null || partition.closedThrough() < wanted.through()) {
+            throw SuretyException.unavailable(
+                    "node " + services.links().self() + " has yet to close slide " + wanted.through());
+        }
+        long floor = Math.max(mark.floor(), partition.floor());
+        if (request.place().after() < floor) {
+            return new PastCalls.Page(floor, request.place(), new byte[0], 0);
+        }
+        Platform platform = services.links().platform();
+        Clock clock = platform.clock();
+        long endMs = clock.monotonicMs() + PAGE_MS;
+        PageRows rows = new PageRows(schemaFor(partition, wanted), () -> clock.monotonicMs() >= endMs);
+        Place[] next = {request.place()};
+        byte[][] encoded = new byte[1][0];
+        try {
+            long nanos = platform.cpu()
+                    .timeNanos(
+                            () -> {
+                                next[0] = partition.readBack(wanted, request.place(), rows);
+                                encoded[0] = rows.batch().encode();
+                            },
+                            true);
+            return new PastCalls.Page(
+                    floor, next[0], encoded[0], services.pace().restAfterReading(nanos / 1e6, request.brief()));
+        } catch (SuretyException | MissingSlidesException expected) {
+            throw expected;
+        } catch (RuntimeException defect) {
+            throw Defects.contain(platform, "a read of " + request.blocks(), defect);
+        }
+    }
+
+    private static StreamSchema schemaFor(Partition partition, Wanted wanted) {
+        StreamSchema schema = partition.blocks().schema();
+        return schema.withCoded(schema.nullable().stream()
+                .limit(Math.max(0, wanted.columns() - schema.requiredColumns()))
+                .toList());
+    }
+}
