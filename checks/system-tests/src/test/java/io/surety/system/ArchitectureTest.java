@@ -196,6 +196,16 @@ class ArchitectureTest {
         assertThat(locking).containsExactly("HeapBudget.java", "OperatorHeap.java");
     }
 
+    /** All others ask its schedule. Combining copies them into another plan. */
+    @Test
+    void onlyAPlanReadsItsStepAndOffset() {
+        assertThat(CLASSES.get("io.surety.query.plan.QueryPlan").getAccessesToSelf().stream()
+                        .filter(access -> access.getName().matches("(slide|offset)Seconds"))
+                        .map(access -> access.getOriginOwner().getSimpleName())
+                        .distinct())
+                .containsExactlyInAnyOrder("QueryPlan", "Combining");
+    }
+
     @Test
     void theBansCatchAnOffender() {
         JavaClasses offender = new ClassFileImporter().importClasses(Offender.class);

@@ -10,6 +10,7 @@ import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
@@ -38,8 +39,9 @@ final class PlanPrinter {
     }
 
     private List<String> print() {
-        lines.add("a result every " + Durations.format(plan.slideSeconds() * 1000)
-                + (plan.offsetSeconds() == 0 ? "" : ", offset by " + Durations.format(plan.offsetSeconds() * 1000)));
+        Schedule.EvenSteps steps = plan.schedule().evenSteps();
+        lines.add("a result every " + Durations.format(steps.stepSeconds() * 1000)
+                + (steps.offsetSeconds() == 0 ? "" : ", offset by " + Durations.format(steps.offsetSeconds() * 1000)));
         for (GlobalAggregate global : plan.globals()) {
             lines.add("from value-range counts: " + global.name() + " = "
                     + aggregate(global.kind(), global.quantile(), measure(global.measure())) + " over "

@@ -19,17 +19,17 @@ public record GlobalWindow(Measure measure, long seconds) {
 
     /** The window that counts a result's {@code slide_readings}. Any unfiltered counts that the task has will do. */
     public static GlobalWindow newestSlideOf(QueryPlan plan) {
+        long stepSeconds = plan.schedule().evenSteps().stepSeconds();
         Integer weight = plan.weightColumn();
         if (weight != null) {
-            return new GlobalWindow(
-                    new Measure(new Expression.Input(weight, ColumnType.BIGINT), null), plan.slideSeconds());
+            return new GlobalWindow(new Measure(new Expression.Input(weight, ColumnType.BIGINT), null), stepSeconds);
         }
         Measure measure = plan.globals().stream()
                 .map(GlobalAggregate::measure)
                 .filter(candidate -> candidate.filter() == null)
                 .findFirst()
                 .orElse(Measure.EVERY_READING);
-        return new GlobalWindow(measure, plan.slideSeconds());
+        return new GlobalWindow(measure, stepSeconds);
     }
 
     public static List<GlobalWindow> allOf(QueryPlan plan) {

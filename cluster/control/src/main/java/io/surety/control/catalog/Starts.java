@@ -120,7 +120,7 @@ final class Starts {
                                 .count())
                         .max()
                         .orElse(0);
-        return levels * (task.resultAfter(0) - task.resultThrough(0));
+        return levels * task.schedule().longestStepSeconds();
     }
 
     /** A label is made from those of all the results in its window, and these can expire before their rows do. */

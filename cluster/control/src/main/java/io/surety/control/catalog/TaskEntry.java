@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Schedule;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,10 @@ public record TaskEntry(
     /** The slide that its feeds start after. */
     public long start() {
         return Objects.requireNonNull(first) - 1;
+    }
+
+    public Schedule schedule() {
+        return plan().schedule();
     }
 
     /** The first window_end past a slide. */

@@ -59,7 +59,7 @@ public final class WebhookEdits {
                         draft.version(),
                         wanted,
                         task.id(),
-                        task.plan().slideSeconds(),
+                        task.schedule().evenSteps().stepSeconds(),
                         start),
                 before == null ? "" : before.node()));
         draft.record((before == null ? "added" : "changed") + " webhook " + wanted.name(), "requested");

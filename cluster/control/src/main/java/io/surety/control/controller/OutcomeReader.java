@@ -74,7 +74,7 @@ final class OutcomeReader {
                 header.ceilingMs() > 0 ? first * 1000 : header.decidedAtMs(),
                 header.ceilingMs() > 0 ? last * 1000 : header.decidedAtMs(),
                 outcome.wireName(),
-                (last - first) / task.plan().slideSeconds() + 1,
+                task.schedule().countEnds(first - 1, last),
                 outcome == Outcome.KEPT
                         ? ""
                         : Refusals.oneLine(Objects.requireNonNullElse(failure, header.shownCause()), MAX_CAUSE_CHARS)));

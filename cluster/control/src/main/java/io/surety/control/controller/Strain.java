@@ -75,7 +75,8 @@ public final class Strain {
         return served.stream()
                 .noneMatch(other -> other.priority() < task.priority()
                         && other.streamId() == task.streamId()
-                        && other.plan().slideSeconds() <= task.plan().slideSeconds()
+                        && other.schedule().longestStepSeconds()
+                                <= task.schedule().longestStepSeconds()
                         && other.definition().contract().ceilingMs()
                                 <= task.definition().contract().ceilingMs());
     }
@@ -134,7 +135,7 @@ public final class Strain {
 
     /** Long.MIN_VALUE if no result's header stands at the slide. A header between two results says nothing of either. */
     private static long decidedAtMs(ControlMachine machine, TaskEntry task, long slide) {
-        if (task.first() == null || slide <= task.start() || task.resultThrough(slide) != slide) {
+        if (task.first() == null || slide <= task.start() || !task.schedule().isEnd(slide)) {
             return Long.MIN_VALUE;
         }
         try {

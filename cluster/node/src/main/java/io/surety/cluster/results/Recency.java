@@ -21,7 +21,7 @@ final class Recency {
     static boolean isNear(long windowEnd, long wanted, ControlState.StartedTask task) {
         return windowEnd
                 >= Math.min(wanted, task.results().safe())
-                        - NEAR_RESULTS * task.entry().plan().slideSeconds();
+                        - NEAR_RESULTS * task.entry().schedule().longestStepSeconds();
     }
 
     boolean isLive() {

@@ -75,8 +75,7 @@ final class ResultSubscription implements Subscription {
     /** Refuses a slide whose result was dropped. */
     static void requireRetained(ControlState.StartedTask task, long from) {
         long oldest = task.oldestResult();
-        if (oldest > task.entry().start() + 1
-                && from <= oldest - task.entry().plan().slideSeconds()) {
+        if (oldest > task.entry().start() + 1 && from <= task.entry().schedule().endBefore(oldest)) {
             long first = task.entry().start() + 1;
             throw from < first ? new ResultsGoneException(first, oldest) : new ResultsGoneException(oldest);
         }

@@ -16,6 +16,7 @@ final class WantedSlides {
     private final TaskEntry task;
     private final ResultQuery query;
     private final long step;
+    private final long resultStep;
     private final long origin;
     private long sent;
     private long next;
@@ -25,15 +26,15 @@ final class WantedSlides {
         this.task = task;
         this.query = query;
         this.step = Math.min(query.step(), 2 * FAR_FUTURE);
+        this.resultStep = task.schedule().evenSteps().stepSeconds();
         this.origin = meetingSlides(Math.floorMod(from == Long.MIN_VALUE ? task.start() + 1 : from, step));
         skipTo(from);
     }
 
     /** The first second from this one on whose steps ever fall on a window_end. */
     private long meetingSlides(long second) {
-        long spacing = BigInteger.valueOf(step)
-                .gcd(BigInteger.valueOf(task.plan().slideSeconds()))
-                .longValueExact();
+        long spacing =
+                BigInteger.valueOf(step).gcd(BigInteger.valueOf(resultStep)).longValueExact();
         return second + Math.floorMod(task.resultThrough(second) - second, spacing);
     }
 
@@ -52,10 +53,8 @@ final class WantedSlides {
         long last = Math.min(FAR_FUTURE, Objects.requireNonNullElse(query.until(), FAR_FUTURE));
         long slide = first + Math.floorMod(origin - first, step);
         next = NO_MORE;
-        for (long tries = 0;
-                sent < query.limit() && tries < task.plan().slideSeconds() && slide <= last;
-                tries++, slide += step) {
-            if (task.resultThrough(slide) == slide) {
+        for (long tries = 0; sent < query.limit() && tries < resultStep && slide <= last; tries++, slide += step) {
+            if (task.schedule().isEnd(slide)) {
                 next = slide;
                 return;
             }

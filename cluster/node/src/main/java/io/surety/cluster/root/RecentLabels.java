@@ -90,7 +90,7 @@ final class RecentLabels {
         int left = most;
         Backups backups = machine.state().map().backups();
         try {
-            for (long end = newest; end > after; end -= task.plan().slideSeconds()) {
+            for (long end = newest; end > after; end = task.schedule().endBefore(end)) {
                 if (!byResult.containsKey(end)) {
                     if (left-- == 0) {
                         return true;

@@ -87,7 +87,7 @@ final class Relations {
             fields.add(added);
         }
         Source rows = new Source.Rows(
-                new Frame(origin, plan.slideSeconds(), plan.offsetSeconds()),
+                Frame.of(origin, plan.schedule()),
                 keys.isEmpty()
                         ? List.of(new Input(FlatRows.PRESENT, ColumnType.BOOLEAN))
                         : keys.stream()
@@ -176,8 +176,8 @@ final class Relations {
                 Stream.of(joined.left(), joined.right()).flatMap(side -> innerGlobals(side, frame));
             case Origin.Task(TaskDefinition task)
             when Upstream.isInner(task.name())
-                    && task.plan().slideSeconds() == frame.slideSeconds()
-                    && task.plan().offsetSeconds() == frame.offsetSeconds() -> task.plan().gather().shown().stream();
+                    && frame.equals(Frame.of(frame.origin(), task.plan().schedule())) ->
+                task.plan().gather().shown().stream();
             default -> Stream.empty();
         };
     }

@@ -21,7 +21,7 @@ record TaskCall(Gateway gateway) {
                                 task.name(),
                                 task.plan().columns().stream().map(Column::name).toList(),
                                 ResultKey.of(task.plan()),
-                                task.plan().slideSeconds())))
+                                task.plan().schedule().longestStepSeconds())))
                         .orElseThrow(
                                 () -> new SuretyException(ErrorCode.NOT_FOUND, "there is no task " + request.name())));
     }
