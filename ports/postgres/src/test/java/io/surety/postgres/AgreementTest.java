@@ -74,7 +74,6 @@ class AgreementTest extends Fixture {
     private final Calls calls = new Calls(random);
     private final List<String> differences = new ArrayList<>();
     private int agreed;
-    private boolean drawsExtremes;
 
     @BeforeAll
     static void startServer(@TempDir Path dir) throws Exception {
@@ -145,7 +144,7 @@ class AgreementTest extends Fixture {
     private boolean compare(String sql, List<?> parameters, boolean mayRefuse) {
         Optional<List<String>> truth = answer(real, sql, parameters);
         Optional<List<String>> ours = truth.flatMap(_ -> answer(connection, sql, parameters));
-        if (ours.isPresent() && unsigned(sql, ours).equals(unsigned(sql, truth))) {
+        if (ours.isPresent() && ours.equals(truth)) {
             agreed++;
             return true;
         } else if (ours.isPresent() || !mayRefuse) {
@@ -153,13 +152,6 @@ class AgreementTest extends Fixture {
                     "%s %s gives %.200s, not %.200s".formatted(sql, parameters, ours.orElse(null), truth.orElse(null)));
         }
         return false;
-    }
-
-    /** A float's -0 equals 0, and is 0 once it has been sorted or grouped by, as the manual says. */
-    private String unsigned(String sql, Optional<List<String>> answer) {
-        return drawsExtremes && sql.contains(" by ")
-                ? answer.toString().replaceAll("(?<=[ |,{])-0(?![.:\\d])", "0")
-                : answer.toString();
     }
 
     private void requireAgreement(int least) {
@@ -173,7 +165,6 @@ class AgreementTest extends Fixture {
 
     @Test
     void eachEntryOfTheList() {
-        drawsExtremes = true;
         Set<String> aggregates = namesOf("select proname from pg_proc where prokind = 'a'");
         Set<String> windows = namesOf("select proname from pg_proc where prokind = 'w'");
         for (Agreed.Entry entry : Agreed.LIST.entries()) {

@@ -434,7 +434,8 @@ select count(*) over (order by window_end range interval '1 day' preceding), avg
 select lag(home, 1, 0.5) over (order by load) from loads order by load limit 1 -- or an error
 select sum(1 / (1 + exp(least(load * 100, 700)))) from loads
 select load - '0.01' = 1, home + '1', '3' / home, greatest(seen - window_end, interval '0'), least(interval '25 hours', '1 day') from loads where load = 1.01
-select sum(load * exp(greatest(-load * 100, -500))), max(power(load - 5, 2)), max(sqrt(load * load / 3)), count(*) filter (where power(load, 2) > 4.5), round(0.1 ^ 2, 9) = 0.01, sign(1 / 2.0) / 2, 'r'::"char" = 'r' from loads
+select sum(load * exp(greatest(-load * 100, -500))), max(power(load - 5, 2)), max(sqrt(load * load / 3)), count(*) filter (where power(load, 2) > 4.5), round(0.1 ^ 2, 9) = 0.01, sign(1 / 2.0) / 2, 'r'::"char" = 'r' from loads -- or an error
+select round(sum(load * exp(greatest(-load * 100, -500))), 12), round(max(power(load - 5, 2)), 12), max(sqrt(load * load / 3)), count(*) filter (where power(load, 2) > 4.5), round(0.1 ^ 2, 9) = 0.01, sign(1 / 2.0) / 2, 'r'::"char" = 'r' from loads
 select floor(power(load / 2, 2)) * 2, count(*) from loads group by floor(power(load / 2, 2)) order by floor(power(load / 2, 2)) * 2
 -- Exponents, and the ends of a float's range.
 select 1e-1 + 2e-1 = 3e-1, 1.5e3 / 7, round(2.5e0), 1E+2::text, -1e2, max(load) * 1e15, .5e1, max(share) * 1e-1 from loads
@@ -457,7 +458,8 @@ select case when load < 2 then 'low' when load < 5 then 'mid' else 'high' end as
 select extract(dow from window_end) in (0, 6) as weekend, extract(hour from window_end at time zone 'Asia/Tokyo')::int / 6, avg(load)::numeric(10, 2), 'home ' || min(home), lpad(max(home)::text, 4, '0') from loads group by 1, 2
 select t, coalesce(sum(load), 0) from generate_series(timestamptz '2027-01-15 08:00:00Z', '2027-01-15 08:02:00Z', '1 minute') t left join loads on date_trunc('minute', window_end) = t group by t order by t
 select d::date, count(home) from generate_series(date '2027-01-14', date '2027-01-15' + 1, interval '1 day') d left join loads on window_end::date = d::date group by 1 order by 1
-select home, (load - avg(load) over ()) / nullif(stddev_pop(load) over (), 0), abs(load - 5) < 1, ln(1 + load), sqrt(load), floor(load / 0.5) * 0.5, mod(home, 3), greatest(load - 5, 0) from loads where load % 1 = 0.01 order by 1
+select home, (load - avg(load) over ()) / nullif(stddev_pop(load) over (), 0), abs(load - 5) < 1, ln(1 + load), sqrt(load), floor(load / 0.5) * 0.5, mod(home, 3), greatest(load - 5, 0) from loads where load % 1 = 0.01 order by 1 -- or an error
+select home, (load - avg(load) over ()) / nullif(stddev_pop(load) over (), 0), abs(load - 5) < 1, round(ln(1 + load), 12), sqrt(load::float8), floor(load / 0.5) * 0.5, mod(home, 3), greatest(load - 5, 0) from loads where load % 1 = 0.01 order by 1
 select regr_slope(load, extract(epoch from window_end) - 1800000000), corr(load, home), percentile_disc(array[0.25, 0.75]) within group (order by load), (array_agg(load order by window_end desc, home))[1], max(window_end)::date - min(window_end)::date from loads
 select upper(name), split_part(name, ' ', 2)::int, replace(name, ' ', '_'), substring(name, 1, 2), name ilike '%IT%', concat_ws('-', home, load), regexp_replace(name, '\D+', '', 'g'), name ~ '(1|2)$' from loads where load = 1.01
 select home from loads where load > (select avg(load) from loads) and home not in (select home from loads where odd) except select 8 intersect select 8 order by 1

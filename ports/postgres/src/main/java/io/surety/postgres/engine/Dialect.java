@@ -39,6 +39,13 @@ final class Dialect {
             // DuckDB's would have three decimal places, and single precision.
             Rule.ofType("numeric|decimal|dec", "decimal(38,12)"),
             Rule.ofType("float", "double"),
+            // For Names, since the parser would make text of it.
+            new Rule(
+                    "(:: ?| as (?=(?:varchar|char(?:acter)? varying) ?[()\\[]))(?:varchar|char(?:acter)? varying)\\b",
+                    "$1pg_varchar"),
+            new Rule(
+                    "(?<!as )\\b(?:varchar|character varying)(?: ?\\( ?\\d++ ?\\))? ?('\\d+')",
+                    "cast($1 as pg_varchar)"),
             // For Constants, since the parser would drop the precision.
             new Rule(
                     "(:: ?| as )timestamp ?(\\( ?[1245] ?\\))(?: without time zone)?+(?! with | ?\\[)",

@@ -37,13 +37,15 @@ final class Doubles {
     Kind of(JsonNode term, Operator input) {
         Kind kind = known.get(term);
         if (kind == null) {
-            kind = Plans.fullTypeOf(term).findValuesAsString("id").stream()
-                            .anyMatch(type -> type.matches("DOUBLE|FLOAT"))
-                    ? ofDouble(term, input)
-                    : Kind.NUMERIC;
+            kind = isIn(term) ? ofDouble(term, input) : Kind.NUMERIC;
             known.put(term, kind);
         }
         return kind;
+    }
+
+    /** Whether DuckDB gives a term a float's type, or that of an array of them. */
+    static boolean isIn(JsonNode term) {
+        return Plans.fullTypeOf(term).findValuesAsString("id").stream().anyMatch(type -> type.matches("DOUBLE|FLOAT"));
     }
 
     private Kind ofDouble(JsonNode term, Operator input) {

@@ -22,6 +22,9 @@ enum Floats {
     /** Gives its argument. Unlike a cast of a double to a double, it shows in a plan. */
     static final String MARK = "pg_float";
 
+    /** Gives its argument, unless that is -0. */
+    static final String SORTED = "pg_sorted";
+
     private final String signature;
 
     Floats(String names) {
@@ -60,8 +63,22 @@ enum Floats {
                     .withDoubleFunction(number -> number)
                     .register(connection);
         }
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(SORTED)
+                    .withParameter(Double.class)
+                    .withReturnType(Double.class)
+                    .withDoubleFunction(Floats::sorted)
+                    .register(connection);
+        }
         Texts.register(connection);
         DuckDBDriver.clearFunctionsRegistry();
+    }
+
+    private static double sorted(double number) {
+        if (Double.compare(number, -0.0) == 0) {
+            throw new ArithmeticException("a float's -0 cannot be both sorted by and selected: add 0 to it");
+        }
+        return number;
     }
 
     private static @Nullable String numericText(@Nullable Double number) {

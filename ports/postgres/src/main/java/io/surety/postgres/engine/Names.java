@@ -3,6 +3,7 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -14,6 +15,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Names every selected column as PostgreSQL does. DuckDB goes by a term's whole text, so a name would find another column. */
 final class Names {
+    /** Stands around the constant of a parameter that may be a whole column, which would be named after its type. */
+    static final String PARAMETER = "pg_parameter";
+
     private static final String NONE = "?column?";
 
     /** The parser's spelling of INTERVAL '1' DAY and the like. */
@@ -21,7 +25,7 @@ final class Names {
 
     private Names() {}
 
-    static void giveIn(Syntax syntax) {
+    static void giveIn(Syntax syntax) throws SQLException {
         syntax.selected()
                 .filter(column ->
                         is(column, "alias", "") && !text(column, "class").matches("STAR|COLUMN_REF"))
@@ -30,6 +34,20 @@ final class Names {
                         .noneMatch(part -> part.path("columns").asBoolean(false)))
                 .forEach(column -> ((ObjectNode) column).put("alias", of(column)));
         syntax.terms().forEach(term -> dropUnused(term.at("/subquery/node")));
+        dropMarks(syntax);
+    }
+
+    /** Those that only tell a name. */
+    private static void dropMarks(Syntax syntax) throws SQLException {
+        for (JsonNode term : syntax.terms()) {
+            if (is(term, "function_name", PARAMETER)) {
+                syntax.replace(term, "a");
+            }
+        }
+        Plans.within(syntax.root())
+                .filter(type -> is(type, "id", "UNBOUND") && is(type.path("type_info"), "name", "pg_varchar"))
+                .toList()
+                .forEach(type -> ((ObjectNode) type).put("id", "VARCHAR").putNull("type_info"));
     }
 
     /** In a subquery that is a term, DuckDB would find a selected column's name before the outer query's column. */
@@ -122,7 +140,7 @@ final class Names {
         boolean isSyntax = is(call, "schema", "main");
         if (call.path("is_operator").asBoolean(false)
                 || name.matches("\\W+|list_value|regexp_full_match|(not_)?i?like_escape")
-                || name.matches(INTERVAL)) {
+                || name.matches(INTERVAL + "|" + PARAMETER)) {
             return Optional.empty();
         }
         return Optional.of(

@@ -189,6 +189,23 @@ record Operator(JsonNode node, @Nullable Operator parent) {
             };
         }
 
+        /** Its {@link #sources}, or else the call, the rows of VALUES, the common table or the outer query that give it. */
+        Stream<Read> makers() {
+            Operator below = input.child(0);
+            return switch (input.type()) {
+                case "EXPRESSION_GET" ->
+                    input.node.path("expressions").valueStream().map(row -> new Read(row.path(index()), below));
+                case "CTE_REF" -> input.definition().map(query -> at(query, index())).stream();
+                case "DELIM_GET" -> input.outerColumn(index()).stream();
+                default -> call().map(call -> Stream.of(new Read(call, below))).orElseGet(this::sources);
+            };
+        }
+
+        static Read ofColumn(Operator step, int column) {
+            return new Read(
+                    Json.MAPPER.createObjectNode().put("type", "BOUND_REF").put("index", column), step);
+        }
+
         private Read at(Operator step, int column) {
             return new Read(((ObjectNode) term.deepCopy()).put("index", column), step);
         }

@@ -28,7 +28,7 @@ final class Repairs {
     private final JsonNode plan;
     private final Syntax syntax;
     private final IdentityHashMap<JsonNode, String> repairs = new IdentityHashMap<>();
-    private boolean checksTexts;
+    private boolean runs;
 
     private Repairs(String sql, Sandbox sandbox) throws SQLException {
         plan = sandbox.plans(MARGIN + sql, false);
@@ -47,7 +47,7 @@ final class Repairs {
         for (JsonNode table : typed.syntax.tableFunctions()) {
             typed.repairArgumentsOf(table, sandbox);
         }
-        typed.checksTexts = true;
+        typed.runs = true;
         return typed.ofValues(sandbox);
     }
 
@@ -169,20 +169,22 @@ final class Repairs {
                 .anyMatch(term -> text(term, "name").matches("exp|pow|power|\\^")
                         || Plans.typeOfConstant(term).equals("DOUBLE"));
         Sums sums = new Sums(new Operator(plan.path(0)), doubles, syntax, mayOverflow);
+        Shown shown = runs ? new Shown(new Operator(plan.path(0)), doubles, syntax) : null;
         apply((term, step) -> {
             Function<JsonNode, Doubles.Kind> kinds = part -> doubles.of(part, step.inputOf(term));
             Spelling spelling = new Spelling(syntax, step, kinds);
-            return switch (text(term, "expression_class")) {
+            String repair = switch (text(term, "expression_class")) {
                 case "BOUND_FUNCTION" ->
                     leavesNoRoom(term, places) ? widened : repairOf(term, kinds, spelling, mayOverflow);
                 case "BOUND_CAST" -> repairOfCast(term, kinds, spelling);
                 case "BOUND_CASE" -> spelling.repairOfJoinedArray(term);
                 default -> null;
             };
+            return shown == null ? repair : shown.checked(term, repair);
         });
         sums.check();
         unmarkFloats();
-        if (checksTexts) {
+        if (runs) {
             Texts.requireIn(syntax);
         }
         Nesting.boundIn(syntax);

@@ -126,7 +126,8 @@ final class Scan {
                     case DECIMAL -> vector.setBigDecimal(row, parser.getDecimalValue());
                     case TIMESTAMP -> vector.setOffsetDateTime(row, time(parser.getDecimalValue()));
                     case VARCHAR -> vector.setString(row, parser.getString());
-                    case DOUBLE -> vector.setDouble(row, parser.getDoubleValue());
+                    // No table has a -0, so that only a query can make one. See Shown.
+                    case DOUBLE -> vector.setDouble(row, parser.getDoubleValue() + 0.0);
                     case BOOLEAN -> vector.setBoolean(row, parser.getBooleanValue());
                 }
             }

@@ -36,6 +36,10 @@ public record SqlText(String code, List<String> quoted) {
     private static final Pattern INDEX = Pattern.compile("(['\"])(\\d+)\\1");
     static final Pattern PARAMETER = Pattern.compile("(?<![\\w$])\\$([1-9]\\d{0,4})\\b");
 
+    private static final Pattern LISTED_PARAMETER = Pattern.compile(
+            "((?:\\b(?:select|distinct|select all)|,)[ (]*+|\\bdistinct on ?\\([^()]*+\\)[ (]*+)(\\$\\d++)"
+                    + "(?= ?(?:[,)]|$|(?:from|where|union|except|intersect|order|group|limit|offset)\\b))");
+
     /** The statements in some SQL, without empty ones. */
     public static List<SqlText> split(String sql) {
         List<String> quoted = new ArrayList<>();
@@ -117,7 +121,11 @@ public record SqlText(String code, List<String> quoted) {
         if (bytes > 4L * Request.MAX_BYTES) {
             throw SqlState.TOO_LARGE.because("the statement is too long with its parameters");
         }
-        return replace(PARAMETER, parameter -> " " + constants.get(Integer.parseInt(parameter.substring(1)) - 1));
+        String marked = code.matches("(?s)[( ]*+(select|with)\\b.*")
+                ? LISTED_PARAMETER.matcher(code).replaceAll("$1 " + Names.PARAMETER + "($2)")
+                : code;
+        return new SqlText(marked, quoted)
+                .replace(PARAMETER, parameter -> " " + constants.get(Integer.parseInt(parameter.substring(1)) - 1));
     }
 
     /** With some SQL in place of each match in its code. */

@@ -9,10 +9,15 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Makes a sum or mean of finite floats fail where DuckDB's is infinite, and a sum of reals a real. */
+/** Makes a sum or mean of finite floats fail where DuckDB's is infinite, a sum of reals a real, and a sum of -0s a -0. */
 final class Sums {
     /** A field of a call, which stays with it through other repairs. */
     private static final String TYPE = "summed_type";
+
+    /** Of calls that cannot be told apart, and of which some add floats. */
+    private static final String MIXED = "MIXED";
+
+    private static final String FLOATS = "DOUBLE|FLOAT|" + MIXED;
 
     private final Syntax syntax;
 
@@ -28,31 +33,46 @@ final class Sums {
                             String type = doubles.of(operand, step.child(0)) == Doubles.Kind.FLOAT || mayOverflow
                                     ? Plans.typeOf(syntax.asWritten(operand))
                                     : "";
-                            types.merge(Syntax.operandOf(call), type, (one, other) -> one.equals(other) ? one : "");
+                            types.merge(Syntax.operandOf(call), type, Sums::merged);
                         }));
         syntax.terms().stream()
                 .filter(call -> text(call, "function_name").matches("sum|avg"))
                 .forEach(call -> ((ObjectNode) call).put(TYPE, types.getOrDefault(Syntax.operandOf(call), "")));
     }
 
+    private static String merged(String one, String other) {
+        return one.equals(other) ? one : one.matches(FLOATS) || other.matches(FLOATS) ? MIXED : "";
+    }
+
     void check() throws SQLException {
         for (JsonNode term : syntax.terms()) {
             String type = text(term, TYPE);
             ObjectNode call = ((ObjectNode) term).without(TYPE);
+            if (!type.matches(FLOATS)) {
+                continue;
+            }
+            // With one function for both, DuckDB fails where they fold to the same constant.
+            List<JsonNode> checks = List.of(ofAll(call, "bool_and", "isfinite(it)"), ofAll(call, "min", "signbit(it)"));
+            String sum =
+                    text(call, "function_name").equals("sum") ? "case when it = 0 and b then -it else it end" : "it";
             if (type.equals("DOUBLE")) {
-                JsonNode finite = call.deepCopy()
-                        .put("function_name", "bool_and")
-                        .put("alias", "")
-                        .put("distinct", false);
-                finite.withObject("/order_bys").putArray("orders");
-                syntax.replace(finite.at("/children/0"), "isfinite(it)");
                 syntax.replace(
                         call,
-                        "case when a and not isfinite(it) then error('value out of range: overflow') else it end",
-                        List.of(finite));
-            } else if (type.equals("FLOAT") && text(call, "function_name").equals("sum")) {
-                syntax.replace(call, "it::real");
+                        "case when a and not isfinite(it) then error('value out of range: overflow') else " + sum
+                                + " end",
+                        checks);
+            } else if (text(call, "function_name").equals("sum")) {
+                syntax.replace(call, type.equals(MIXED) ? sum : "(" + sum + ")::real", checks);
             }
         }
+    }
+
+    /** Whether all the operands of a call pass a test. */
+    private JsonNode ofAll(ObjectNode call, String function, String test) throws SQLException {
+        JsonNode all =
+                call.deepCopy().put("function_name", function).put("alias", "").put("distinct", false);
+        all.withObject("/order_bys").putArray("orders");
+        syntax.replace(all.at("/children/0"), test);
+        return all;
     }
 }
