@@ -256,7 +256,7 @@ class RebuildPlanTest {
         return names.collect(groupingBy(name -> name, counting())).values();
     }
 
-    private static Draft draftOf(int nodes, int partitions) {
+    static Draft draftOf(int nodes, int partitions) {
         return draftOf(Collections.nCopies(nodes, ""), partitions);
     }
 

@@ -7,6 +7,7 @@ import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.history.Entry;
 import io.surety.control.history.History;
+import io.surety.control.patch.StateChange;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.FeedStore;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The control group's replicated state: the {@link ControlState}, each task's decided globals and results, and the {@link History}. Every
@@ -44,6 +46,9 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
     private static final int RECORD = 2;
+    private static final int CHANGE = 3;
+
+    private static final Codec<StateChange> CHANGE_CODEC = Codec.json(StateChange.class);
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
 
     private final WorkerLoop loop;
@@ -89,9 +94,11 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         this.onStateChange = onStateChange;
     }
 
-    public static byte[] update(ControlState.Update update) {
-        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(UPDATE);
-        UPDATE_CODEC.write(out, update);
+    /** A command that takes one state to a later one, and holds only how their maps differ. */
+    public static byte[] change(ControlState base, ControlState later) {
+        ByteWriter out =
+                new ByteWriter().putByte(FORMAT_VERSION).putByte(CHANGE).putSigned(base.version());
+        CHANGE_CODEC.write(out, StateChange.between(base.map(), later));
         return out.toBytes();
     }
 
@@ -115,12 +122,20 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         ControlState state = snapshot == null ? founding : founding.apply(UPDATE_CODEC.read(open(snapshot)));
         for (byte[] command : log.commands().values()) {
             ByteReader in = open(command);
-            if (in.getByte() == UPDATE) {
-                ControlState.Update update = UPDATE_CODEC.read(in);
-                state = update.follows(state) ? state.apply(update) : state;
-            }
+            int kind = in.getByte();
+            ControlState.Update update = kind == UPDATE || kind == CHANGE ? updateOf(state, kind, in) : null;
+            state = update == null ? state : state.apply(update);
         }
         return state;
+    }
+
+    /** Null if the command was drafted on another state. Earlier releases logged whole updates. */
+    private static ControlState.@Nullable Update updateOf(ControlState state, int kind, ByteReader in) {
+        if (kind == CHANGE && in.getSigned() != state.version()) {
+            return null;
+        }
+        ControlState.Update update = kind == CHANGE ? CHANGE_CODEC.read(in).after(state.map()) : UPDATE_CODEC.read(in);
+        return update.follows(state) ? update : null;
     }
 
     /** The snapshot of a machine that has a state, but no result and no record. */
@@ -185,8 +200,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             }
             return take(decisions);
         }
-        ControlState.Update update = UPDATE_CODEC.read(in);
-        if (!update.follows(state)) {
+        ControlState.Update update = updateOf(state, kind, in);
+        if (update == null) {
             return false;
         }
         adopt(update);

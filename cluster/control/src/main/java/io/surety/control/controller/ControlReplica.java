@@ -313,7 +313,7 @@ public final class ControlReplica {
         }
         if (orderedInTerm != term) {
             orderedInTerm = term;
-            ControlState.Update update = order.applyTo(
+            ControlState removed = order.applyTo(
                     CarriedMap.markingAllDecided(state(), machine::decidedThrough),
                     bestTimeMs(),
                     links.platform().random().nextLong());
@@ -323,7 +323,7 @@ public final class ControlReplica {
             };
             Async.when(
                     loop,
-                    group.propose(ControlMachine.update(update)),
+                    group.propose(ControlMachine.change(state(), removed)),
                     _ -> again.run(),
                     _ -> loop.schedule(RETRY_MS, again));
         }

@@ -42,8 +42,8 @@ final class Edits {
     }
 
     private record Drafted(byte[] command, long version) {
-        static Drafted of(ControlState.Update update) {
-            return new Drafted(ControlMachine.update(update), update.version());
+        static Drafted of(ControlState base, ControlState later) {
+            return new Drafted(ControlMachine.change(base, later), later.version());
         }
     }
 
@@ -109,15 +109,17 @@ final class Edits {
                 update(edit, base),
                 drafted -> propose(drafted, edit.version, null),
                 refusal -> propose(
-                        Drafted.of(new ControlState.Update(
-                                base.version() + 1,
-                                null,
-                                base.clocks(),
-                                base.marks(),
-                                base.attendance(),
-                                base.settled(),
-                                base.closed(),
-                                base.webhooks())),
+                        Drafted.of(
+                                base,
+                                new ControlState(
+                                        base.version() + 1,
+                                        base.map(),
+                                        base.clocks(),
+                                        base.marks(),
+                                        base.attendance(),
+                                        base.settled(),
+                                        base.closed(),
+                                        base.webhooks())),
                         edit.version,
                         Async.expected(refusal)));
     }
@@ -133,8 +135,7 @@ final class Edits {
                     where,
                     () -> drafting(() -> {
                         rest.run();
-                        return CompletableFuture.completedFuture(
-                                Drafted.of(draft.state().since(base.version())));
+                        return CompletableFuture.completedFuture(Drafted.of(base, draft.state()));
                     }));
         } catch (SuretyException refusal) {
             return CompletableFuture.failedFuture(refusal);

@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -97,12 +96,11 @@ final class Survey {
 
     /** A process that has joined since may have cut its feeds back to the marks, whatever the last one reported. */
     void forgetRestarted(ClusterMap current) {
-        current.nodes().stream()
-                .filter(node -> !map.node(node.id()).equals(Optional.of(node)))
-                .forEach(node -> {
-                    warm.remove(node.id());
-                    holdings.values().forEach(held -> held.remove(node.id()));
-                });
+        Set<NodeAddress> surveyed = Set.copyOf(map.nodes());
+        current.nodes().stream().filter(node -> !surveyed.contains(node)).forEach(node -> {
+            warm.remove(node.id());
+            holdings.values().forEach(held -> held.remove(node.id()));
+        });
     }
 
     /** A node that has yet to hear of the last resumption would cut its counts and rows back to its marks at a restart. */

@@ -2,24 +2,14 @@ package io.surety.control.removal;
 
 import io.surety.control.catalog.ControlState;
 import io.surety.mesh.Async;
-import io.surety.mesh.Codec;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
-import io.surety.storage.CheckedFile;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The last map that this node acted on, which so outlives the control nodes' disks. Used on the main loop. */
 public final class MapFile {
-    private static final String FILE = "map";
-    private static final int FORMAT_VERSION = 3;
-
-    /** Its order names no emptied nodes. */
-    private static final int OLDEST_VERSION = 1;
-
-    private static final Codec<Content> CODEC = Codec.json(Content.class);
-
     /** A replay moves its manual clock hundreds of times a second. */
     private static final long CLOCKS_GAP_MS = 2_000;
 
@@ -27,6 +17,7 @@ public final class MapFile {
 
     private final Platform platform;
     private final Loop loop;
+    private final MapStore store;
     private volatile Content content;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
     private boolean queued;
@@ -35,17 +26,13 @@ public final class MapFile {
     public MapFile(Platform platform) {
         this.platform = platform;
         this.loop = platform.mainLoop();
-        this.content = read(platform.disk());
+        this.content = MapStore.read(platform.disk());
+        this.store = new MapStore(platform.disk());
     }
 
     /** The state in a directory that no node runs on. */
     public static @Nullable ControlState storedOn(Disk disk) {
-        return read(disk).state;
-    }
-
-    private static Content read(Disk disk) {
-        CheckedFile.Versioned stored = CheckedFile.read(disk, FILE, OLDEST_VERSION, FORMAT_VERSION);
-        return stored == null ? new Content(null, null) : CODEC.decode(stored.content());
+        return MapStore.read(disk).state;
     }
 
     public @Nullable ControlState state() {
@@ -86,10 +73,10 @@ public final class MapFile {
             lastWrite = Async.then(loop, lastWrite, _ -> {
                 queued = false;
                 Content newest = content;
+                long edition = platform.random().nextLong();
                 return Async.call(
                         platform.controllerLoop(),
-                        () -> CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, CODEC.encode(newest))
-                                .thenApply(_ -> true));
+                        () -> store.write(newest, edition).thenApply(_ -> true));
             });
         }
         return lastWrite.copy();

@@ -30,13 +30,13 @@ public record Order(List<String> nodes, ControlState newest, List<String> emptie
     }
 
     /** The first change that the control group makes to the state in its log. Nothing can refuse it any more. */
-    public ControlState.Update applyTo(ControlState logged, long nowMs, long random) {
+    public ControlState applyTo(ControlState logged, long nowMs, long random) {
         Draft draft = CarriedMap.draft(
                 logged, newest, Stream.concat(nodes.stream(), emptied.stream()).toList(), losing, nowMs);
         NodeEdits.strikeOff(draft, nodes);
         Mending.beginRecovery(draft, nodes, losing, newest.version());
         draft.resume(random, true);
         WebhookEdits.renew(draft, draft.map().tasks());
-        return draft.state().since(logged.version());
+        return draft.state();
     }
 }

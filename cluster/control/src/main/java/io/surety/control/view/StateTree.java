@@ -4,6 +4,8 @@ import io.surety.api.NodeAddress;
 import io.surety.control.ControlCalls;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.patch.MapPatch;
+import io.surety.control.patch.StateChange;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.feed.FeedReader;
 import io.surety.mesh.Answer;
@@ -32,8 +34,8 @@ final class StateTree {
     /** One of them outlasts any two losses. */
     private static final int PARENTS = 3;
 
-    private static final Method<Known, News> FOLLOW =
-            new Method<>("control.follow", Network.Lane.URGENT, Codec.json(Known.class), Codec.json(News.class));
+    private static final Method<Known, StateChange> FOLLOW =
+            new Method<>("control.follow", Network.Lane.URGENT, Codec.json(Known.class), Codec.json(StateChange.class));
 
     private final Links links;
     private final Waiters followers;
@@ -44,24 +46,6 @@ final class StateTree {
     private ControlState state;
 
     private record Known(long version, long mapVersion) {}
-
-    /** A later state. With a patch, the update has no map. */
-    private record News(
-            ControlState.Update update, @Nullable MapPatch patch) {
-        ControlState.Update after(ClusterMap known) {
-            return patch == null
-                    ? update
-                    : new ControlState.Update(
-                            update.version(),
-                            patch.applyTo(known),
-                            update.clocks(),
-                            update.marks(),
-                            update.attendance(),
-                            update.settled(),
-                            update.closed(),
-                            update.webhooks());
-        }
-    }
 
     StateTree(Links links, ControlState first) {
         this.links = links;
@@ -121,15 +105,15 @@ final class StateTree {
         return three == 0 ? controllers : below.subList((three - 1) * PARENTS, three * PARENTS);
     }
 
-    private @Nullable News newsFor(Known known) {
+    private @Nullable StateChange newsFor(Known known) {
         if (state.version() <= known.version) {
             return null;
         }
         ClusterMap before = recentMaps.get(known.mapVersion);
         if (before == null || known.mapVersion == state.map().version()) {
-            return new News(state.since(known.version), null);
+            return new StateChange(state.since(known.version), null);
         }
-        return new News(
+        return new StateChange(
                 state.since(state.version()),
                 patches.computeIfAbsent(known.mapVersion, _ -> MapPatch.between(before, state.map())));
     }

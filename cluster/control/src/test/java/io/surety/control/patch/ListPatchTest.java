@@ -1,4 +1,4 @@
-package io.surety.control.view;
+package io.surety.control.patch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

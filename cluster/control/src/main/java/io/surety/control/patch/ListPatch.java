@@ -1,4 +1,4 @@
-package io.surety.control.view;
+package io.surety.control.patch;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /** A list, told as runs of an earlier one and the entries that are new. */
-record ListPatch<T>(List<Run<T>> runs) {
+public record ListPatch<T>(List<Run<T>> runs) {
     /** The earlier list's entries [from, to), followed by new ones. */
-    record Run<T>(int from, int to, List<T> added) {}
+    public record Run<T>(int from, int to, List<T> added) {}
 
     static <T> ListPatch<T> between(List<T> before, List<T> after) {
         Map<T, Integer> places = new HashMap<>();
