@@ -14,7 +14,7 @@ public interface Cpu {
     /** The CPU time that the whole process has used. */
     long processNanos();
 
-    /** The share of the machine's time since the last call that nobody used, its host's other guests included. Called on the main loop. */
+    /** The time since the last call in which the cores that it may run on were idle, as a share of its own {@link #cores}, and at most 1. Called on the main loop. */
     default double idleShare() {
         return 1;
     }

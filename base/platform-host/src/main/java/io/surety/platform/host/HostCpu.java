@@ -9,8 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The JVM's own accounts of CPU time, and the kernel's. */
 final class HostCpu implements Cpu {
@@ -21,8 +19,7 @@ final class HostCpu implements Cpu {
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final JvmThreads jvmThreads = new JvmThreads();
     private final BitSet affinity = readAffinity();
-    private long allTicks;
-    private long idleTicks;
+    private final IdleCores idleCores = new IdleCores(affinity);
 
     @Override
     public int cores() {
@@ -59,21 +56,8 @@ final class HostCpu implements Cpu {
         if (!Files.isReadable(KERNEL_TIMES)) {
             return 1 - Math.max(0, system.getCpuLoad());
         }
-        // User, nice, system, idle, waiting for a disk, interrupts of two kinds, and stolen.
-        long[] ticks = Io.get("read", KERNEL_TIMES, () -> {
-            try (Stream<String> lines = Files.lines(KERNEL_TIMES)) {
-                return Stream.of(lines.findFirst().orElseThrow().split(" +", -1))
-                        .skip(1)
-                        .limit(8)
-                        .mapToLong(Long::parseLong)
-                        .toArray();
-            }
-        });
-        long all = LongStream.of(ticks).sum() - allTicks;
-        long idle = ticks[3] + ticks[4] - idleTicks;
-        allTicks += all;
-        idleTicks += idle;
-        return all <= 0 ? 1 : (double) idle / (double) all;
+        return Math.min(
+                1, idleCores.read(Io.get("read", KERNEL_TIMES, () -> Files.readAllLines(KERNEL_TIMES))) / cores());
     }
 
     @Override

@@ -9,7 +9,7 @@ import java.util.SortedMap;
  *
  * @param version of the control state that it acts on
  * @param busy from 0 to 1: the share of its cores in use, or of its busiest worker's time if that is more
- * @param machineIdle the share of its machine that neither it nor anything else uses
+ * @param machineIdle the idle cores that it could use, as a share of its own
  * @param mostKeyBytes the heap that the keys of all its partitions may take
  * @param replicas by the name of their part
  * @param taskCores how many workers each task's keyed operators occupy, by task id
