@@ -12,6 +12,8 @@ public enum ErrorCode {
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
     CONFLICT(409),
+    /** A batch names keys by ids that do not hold, and must be sent with its keys. Only the binary protocol has it. */
+    STALE_IDS(409),
     GONE(410),
     /** Another change overtook a manifest. No copy with that ticket was, or will be, applied. */
     STALE_TICKET(412),

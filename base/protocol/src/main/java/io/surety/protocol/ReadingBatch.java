@@ -25,6 +25,9 @@ public final class ReadingBatch {
     /** The longest VARCHAR, in UTF-8 bytes. */
     public static final int MAX_TEXT_BYTES = 256;
 
+    /** The first byte of a batch with ids in place of keys. Its numbers of rows and columns follow, as in the others. */
+    public static final int NUMBERED_VERSION = 3;
+
     private static final int FORMAT_VERSION = 1;
 
     /** Of a table's batch in which some row has a rank. The ranks follow the columns. */
@@ -128,6 +131,13 @@ public final class ReadingBatch {
             }
         }
         return slidesOf(timesMs, timesMs.length);
+    }
+
+    /** Those of an encoded column of times. */
+    public static List<Long> slidesOfColumn(ByteReader in, int rows) {
+        long[] timesMs = new long[rows];
+        PackedLongs.read(in, timesMs, 0, rows);
+        return slidesOf(timesMs, rows);
     }
 
     private static List<Long> slidesOf(long[] timesMs, int rows) {
@@ -371,6 +381,14 @@ public final class ReadingBatch {
         dropRanksThrough(before);
     }
 
+    /** Drops all rows but some, which ascend. */
+    public void keep(int[] rows) {
+        int before = size;
+        size = 0;
+        addRows(this, rows, 0, rows.length);
+        dropRanksThrough(before);
+    }
+
     /** So that no row that is added finds a rank in its place. */
     private void dropRanksThrough(int oldSize) {
         if (hasRanks() && size < oldSize) {
@@ -539,20 +557,18 @@ public final class ReadingBatch {
     /** Throws {@link MalformedBytesException} unless the bytes are a batch of this schema. Values are not checked. */
     public static ReadingBatch decode(StreamSchema schema, byte[] encoded) {
         ReadingBatch batch = new ReadingBatch(schema, 0);
-        batch.load(encoded, new int[schema.columns().size() + 1]);
+        batch.load(encoded);
         return batch;
     }
 
-    /**
-     * Like {@link #decode}, but replaces this batch's rows and reuses its arrays. They mean nothing if it throws.
-     *
-     * @param columnStarts told where each column starts in the bytes, and where the last ends
-     */
-    public void load(byte[] encoded, int[] columnStarts) {
+    /** Like {@link #decode}, but replaces this batch's rows and reuses its arrays. They mean nothing if it throws. */
+    public void load(byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
         int rows = readRowCount(in);
         long columns = in.getVarint();
-        if (columns < requiredColumns || columns > isText.length) {
+        if (encoded[0] == NUMBERED_VERSION) {
+            throw new MalformedBytesException("it has ids in place of keys");
+        } else if (columns < requiredColumns || columns > isText.length) {
             throw new MalformedBytesException("it has " + columns + " columns, but the stream has " + isText.length);
         }
         resize(rows);
@@ -560,10 +576,8 @@ public final class ReadingBatch {
             if (column >= requiredColumns && rows > 0 && (column < columns) != (in.remaining() > 0)) {
                 throw new MalformedBytesException("its bytes are not those of " + columns + " columns");
             }
-            columnStarts[column] = in.skip(0);
             readColumn(in, column);
         }
-        columnStarts[isText.length] = in.skip(0);
         if (encoded[0] == RANKED_VERSION && (!schema.ofTable() || in.remaining() == 0)) {
             throw new MalformedBytesException("only a table's batch with ranks has format version " + RANKED_VERSION);
         } else if (encoded[0] == RANKED_VERSION || in.remaining() == 0) {
@@ -592,9 +606,9 @@ public final class ReadingBatch {
 
     private static int readRowCount(ByteReader in) {
         int version = in.getByte();
-        if (version != FORMAT_VERSION && version != RANKED_VERSION) {
+        if (version < FORMAT_VERSION || version > NUMBERED_VERSION) {
             throw new MalformedBytesException(
-                    "its format version is " + version + ", not " + FORMAT_VERSION + " or " + RANKED_VERSION);
+                    "its format version is " + version + ", not " + FORMAT_VERSION + " to " + NUMBERED_VERSION);
         }
         return in.getCount(MAX_ROWS);
     }

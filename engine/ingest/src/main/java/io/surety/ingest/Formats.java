@@ -14,6 +14,9 @@ public final class Formats {
     /** Of entries and snapshots. */
     public static final int VERSION = 8;
 
+    /** The first whose batches are as senders write them. */
+    public static final int SORTED_BATCHES = 8;
+
     /** The first in which a table's rows have ranks. */
     public static final int RANKS = 8;
 

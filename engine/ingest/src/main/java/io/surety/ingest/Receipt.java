@@ -5,10 +5,12 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.numbered.IdSteps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A partition's answer to a batch.
@@ -17,14 +19,49 @@ import java.util.stream.IntStream;
  *     though {@code verdicts} shows them as saved.
  * @param sentBack likewise, the rows that their sender itself must send again: see {@code Partition#forgetRefusals}
  */
-public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> sentBack) {
+public record Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> sentBack, Lesson lesson) {
+    /**
+     * What a sender that learns ids is told besides, and what its router is.
+     *
+     * @param ids one for each row that came with its key, or -1
+     * @param rowsToRead of a numbered batch, {@link #rowsToRead} as an encoded batch, if there are any
+     */
+    public record Lesson(int[] ids, byte[] rowsToRead) {
+        public static final Lesson NONE = new Lesson(new int[0], new byte[0]);
+    }
+
+    public Receipt(Verdicts verdicts, List<Integer> elsewhere, List<Integer> sentBack) {
+        this(verdicts, elsewhere, sentBack, Lesson.NONE);
+    }
+
+    public Receipt with(Lesson taught) {
+        return new Receipt(verdicts, elsewhere, sentBack, taught);
+    }
+
+    /** The rows, ascending, that a router must look at before it can answer. */
+    public int[] rowsToRead() {
+        return IntStream.concat(
+                        Stream.concat(elsewhere.stream(), sentBack.stream()).mapToInt(Integer::intValue),
+                        verdicts.runs().stream()
+                                .filter(run -> run.verdict() == Verdict.FUTURE || run.verdict() == Verdict.INVALID)
+                                .flatMapToInt(run -> IntStream.rangeClosed(run.first(), run.last())))
+                .sorted()
+                .toArray();
+    }
+
     public void write(ByteWriter out) {
         Formats.writeList(out.putBytes(verdicts.encode()), elsewhere, row -> out.putVarint(row));
         Formats.writeList(out, sentBack, row -> out.putVarint(row));
+        IdSteps.writeCounted(out, lesson.ids);
+        out.putBytes(lesson.rowsToRead);
     }
 
     public static Receipt read(ByteReader in) {
-        return new Receipt(Verdicts.decode(in.getBytes()), readRows(in), readRows(in));
+        return new Receipt(
+                Verdicts.decode(in.getBytes()),
+                readRows(in),
+                readRows(in),
+                new Lesson(IdSteps.readCounted(in), in.getBytes()));
     }
 
     private static List<Integer> readRows(ByteReader in) {

@@ -11,6 +11,7 @@ import io.surety.ingest.machine.Ruling;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.HashKeyTable;
 import java.util.Arrays;
@@ -130,8 +131,10 @@ class ImportedKeysTest implements PartitionListener {
     private int send(PartitionMachine machine, long slide, int fleet) {
         ReadingBatch batch = batchOf(fleet);
         Arrays.fill(batch.longs(0), slide * 1000 - 1);
-        Ruling.Judged ruling = (Ruling.Judged)
-                run(machine, machine.ingestOf(new SentBatch(PLUGS).load(batch.encode()), Stamp.NOW, 5_000, 0));
+        Command.Ingest ingest = version < Formats.SORTED_BATCHES
+                ? new Command.Ingest(Stamp.NOW, 5_000, OldBatches.ofStrangers(batch), 0, 0)
+                : machine.ingestOf(new SentBatch(PLUGS).load(batch.encode()), Stamp.NOW, 5_000, 0);
+        Ruling.Judged ruling = (Ruling.Judged) run(machine, ingest);
         return ROWS - ruling.rows().length;
     }
 
@@ -177,6 +180,14 @@ class ImportedKeysTest implements PartitionListener {
         byte[] encoded = entry.encode(0);
         // The last two versions lay these entries out alike.
         encoded[0] = (byte) version;
+        if (version < Formats.SORTED_BATCHES && command instanceof Command.Ingest) {
+            // It had no activeAfter, which is the byte before the entry's last three longs.
+            int at = encoded.length - 3 * Long.BYTES - 1;
+            encoded = new ByteWriter()
+                    .putRaw(encoded, 0, at)
+                    .putRaw(encoded, at + 1, 3 * Long.BYTES)
+                    .toBytes();
+        }
         return ((PartitionMachine.Results) machine.apply(0, encoded))
                 .byCommand()
                 .getFirst();

@@ -122,7 +122,7 @@ class SparseSecondsTest implements PartitionListener {
         Formats.writeTerms(out, List.of());
         out.putBoolean(false).putInt(room().keys()).putInt(room().openReadings());
         out.putVarint(1).putByte(Command.Ingest.TAG).putLong(clockMs).putLong(clockMs);
-        out.putBytes(commandOf(machine, 0, SECONDS, 1).batch());
+        out.putBytes(OldBatches.ofStrangers(batchOf(0, SECONDS, 1)));
         machine.apply(0, out.putLong(clockMs).putLong(Long.MIN_VALUE).toBytes());
 
         assertThat(machine.store().looseRows()).isEqualTo(SECONDS);

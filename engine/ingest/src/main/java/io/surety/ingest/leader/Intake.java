@@ -49,6 +49,12 @@ public final class Intake {
         }
     }
 
+    /** Adds its lesson to the receipt of a batch. Call it on the loop, as the reply is completed. */
+    public Receipt teach(byte[] batch, Receipt receipt) {
+        return receipt.with(Lessons.of(
+                batch, receipt, desk.machine(), desk.schema(), desk.loop().buffers()));
+    }
+
     private int admit(byte[] batch) {
         if (batch.length > MAX_BATCH_BYTES) {
             throw new SuretyException(

@@ -1,6 +1,7 @@
 package io.surety.ingest.leader;
 
 import io.surety.ingest.Receipt;
+import io.surety.ingest.log.SentBatch;
 import io.surety.ingest.machine.PartitionMachine;
 import io.surety.kernels.Kernels;
 import io.surety.protocol.ReadingBatch;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +36,19 @@ final class LateRows {
     private final int[] ids;
     private int next;
 
-    /** Copies some rows of a batch. It may reorder the array. */
-    LateRows(PartitionMachine machine, Details details, ReadingBatch batch, int[] rows, IntUnaryOperator requestRow) {
+    /** Takes some rows of a batch, given its times and a way to copy them with their keys. It may reorder the array. */
+    LateRows(
+            PartitionMachine machine,
+            Details details,
+            long[] batchTimesMs,
+            int[] rows,
+            IntUnaryOperator requestRow,
+            Function<int[], ReadingBatch> copy) {
         this.machine = machine;
         this.details = details;
-        int timeColumn = batch.schema().timeColumn();
-        sortBySlide(rows, batch.longs(timeColumn));
-        readings = batch.select(rows);
-        timesMs = readings.longs(timeColumn);
+        sortBySlide(rows, batchTimesMs);
+        readings = copy.apply(rows);
+        timesMs = readings.longs(readings.schema().timeColumn());
         requestRows = new int[rows.length];
         Arrays.setAll(requestRows, index -> requestRow.applyAsInt(rows[index]));
         ids = new int[rows.length];
@@ -51,9 +58,10 @@ final class LateRows {
      * The verdicts of a batch whose slides have closed, if each row comes after its key's newest reading; otherwise null. A
      * sender that has fallen behind sends only such, and catches up only if they cost far less than saving. So nothing is copied.
      *
-     * @param batch has rows, all valid
+     * @param sent has rows, all valid
      */
-    static @Nullable Verdicts ifAllLate(PartitionMachine machine, Details details, ReadingBatch batch, long clockMs) {
+    static @Nullable Verdicts ifAllLate(PartitionMachine machine, Details details, SentBatch sent, long clockMs) {
+        ReadingBatch batch = sent.readings();
         long[] timesMs = batch.longs(batch.schema().timeColumn());
         long[] extremes = new long[2];
         Kernels.best().extremes(timesMs, 0, batch.size(), extremes);
@@ -65,16 +73,12 @@ final class LateRows {
             return null;
         }
         HashKeyTable keys = machine.store().keys();
-        int[] ids = new int[batch.size()];
-        for (int from = 0; from < batch.size(); from += HashKeyTable.LOOKUP_ROWS) {
-            int to = Math.min(batch.size(), from + HashKeyTable.LOOKUP_ROWS);
-            keys.findAll(batch, from, to - from, ids);
-            for (int row = from; row < to; row++) {
-                if (ids[row] == HashKeyTable.ABSENT
-                        ? !machine.spec().keys().contains(batch.hashOf(row))
-                        : !keys.isAfterNewest(ids[row], timesMs[row], batch.sequenceOf(row))) {
-                    return null;
-                }
+        int[] ids = sent.findIds(keys);
+        for (int row = 0; row < batch.size(); row++) {
+            if (ids[row] == HashKeyTable.ABSENT
+                    ? !machine.spec().keys().contains(batch.hashOf(row))
+                    : !keys.isAfterNewest(ids[row], timesMs[row], batch.sequenceOf(row))) {
+                return null;
             }
         }
         return new Verdicts(batch.size(), List.of(new Verdicts.Run(0, batch.size() - 1, Verdict.LATE, detail)));

@@ -18,9 +18,11 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.storage.MissingSlidesException;
+import io.surety.storage.block.HashKeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -98,11 +100,17 @@ final class Submission {
     }
 
     void start(byte[] batch) {
-        SentBatch sent = load(desk.schema, batch);
+        HashKeyTable keys = machine.store().keys();
+        SentBatch sent = BatchBuffers.of(desk.loop.buffers(), desk.schema)
+                .sent()
+                .load(batch, keys, machine.store().floor(), machine.activeAfter(arrivalMs));
         if (desk.checks.hasText()) {
             refuseMalformedKeys(sent);
         }
         searchedSpills = machine.spills().needed().through();
+        if (machine.spills().oldestSlide() != Long.MAX_VALUE) {
+            sent.dropIds(keys);
+        }
         SpillSearch search = new SpillSearch(machine, desk.checks, sent.readings());
         if (search.done()) {
             propose(sent);
@@ -141,9 +149,8 @@ final class Submission {
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
         int lateCount = countBefore(openFromMs, timesMs, readings.size());
-        if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(readings)) {
-            Verdicts allLate =
-                    LateRows.ifAllLate(machine, desk.details, readings, Math.max(arrivalMs, machine.clockMs()));
+        if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(sent.decoded())) {
+            Verdicts allLate = LateRows.ifAllLate(machine, desk.details, sent, Math.max(arrivalMs, machine.clockMs()));
             if (allLate != null && allLate.rows() == requestSize) {
                 reply.complete(new Receipt(allLate, List.of(), List.of()));
                 return;
@@ -153,7 +160,14 @@ final class Submission {
             for (int row = 0; row < readings.size(); row++) {
                 (timesMs[row] < openFromMs ? lateRows : openRows).add(row);
             }
-            late.add(new LateRows(machine, desk.details, readings, lateRows.toIntArray(), requestRow));
+            int[] taken = lateRows.toIntArray();
+            late.add(new LateRows(
+                    machine,
+                    desk.details,
+                    timesMs,
+                    taken,
+                    requestRow,
+                    rows -> sent.decoded().select(rows, machine.store().keys())));
             if (openRows.isEmpty()
                     && late.element().newestSlide() <= machine.store().closedThrough()) {
                 judgeLateThen(this::finish);
@@ -164,32 +178,35 @@ final class Submission {
         }
         desk.proposer.keepOpenFor(arrivalMs, reply);
         desk.proposer.offer(
-                machine.ingestOf(sent, stamp, arrivalMs, searchedSpills),
-                sent.readings().size(),
-                this::ruled,
-                reply::completeExceptionally);
+                commandOf(sent, arrivalMs), sent.readings().size(), this::ruled, reply::completeExceptionally);
+    }
+
+    /** The log has the rows in another order. */
+    private Command.Ingest commandOf(SentBatch sent, long arrivedMs) {
+        Command.Ingest command = machine.ingestOf(sent, stamp, arrivedMs, searchedSpills);
+        requestRow = requestRow.compose(sent.rowOfLogged());
+        return command;
     }
 
     private void refuseMalformedKeys(SentBatch sent) {
         ReadingBatch readings = sent.readings();
-        IntArrayList wellFormed = new IntArrayList(readings.size());
-        for (int row = 0; row < readings.size(); row++) {
+        BitSet malformed = new BitSet();
+        for (int row = sent.decoded().numbered(); row < readings.size(); row++) {
             String problem = desk.checks.problemWithKey(readings, row);
-            if (problem == null) {
-                wellFormed.add(row);
-            } else {
+            if (problem != null) {
+                malformed.set(row);
                 receipt.give(row, Verdict.INVALID, problem);
             }
         }
-        if (wellFormed.size() < readings.size()) {
-            keepOnly(sent, wellFormed.toIntArray());
+        if (!malformed.isEmpty()) {
+            malformed.flip(0, readings.size());
+            keepOnly(sent, malformed.stream().toArray());
         }
     }
 
     private void keepOnly(SentBatch sent, int[] rows) {
-        int[] requestRows = Arrays.stream(rows).map(requestRow).toArray();
-        requestRow = row -> requestRows[row];
-        sent.load(sent.readings().select(rows).encode());
+        requestRow = requestRow.compose(row -> rows[row]);
+        sent.keep(rows);
     }
 
     /** Rows that have been through the log may have gained columns. */
@@ -235,7 +252,14 @@ final class Submission {
         RulingReader reader = new RulingReader(machine, desk.details, ruling, requestRow, receipt);
         int[] closed = reader.closed();
         if (closed.length > 0) {
-            late.add(new LateRows(machine, desk.details, ruling.unsaved(), closed, reader::requestRowOf));
+            ReadingBatch unsaved = ruling.unsaved();
+            late.add(new LateRows(
+                    machine,
+                    desk.details,
+                    unsaved.longs(unsaved.schema().timeColumn()),
+                    closed,
+                    reader::requestRowOf,
+                    unsaved::select));
         }
         int[] deferred = reader.deferred();
         goOnWith(inParts(ruling.unsaved(), deferred, reader::requestRowOf));
@@ -313,11 +337,7 @@ final class Submission {
             // The partition may have stopped meanwhile, and its log may be gone.
             if (!reply.isDone()) {
                 desk.proposer.hurry(
-                        machine.ingestOf(
-                                load(readings.schema(), readings.encode()),
-                                stamp,
-                                Command.Ingest.AFTER_LOAN,
-                                searchedSpills),
+                        commandOf(load(readings.schema(), readings.encode()), Command.Ingest.AFTER_LOAN),
                         this::ruled,
                         reply::completeExceptionally);
             }

@@ -63,11 +63,12 @@ public sealed interface Command {
     }
 
     /**
-     * A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@code Ruling}.
+     * The bytes of a {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@code Ruling}.
      *
      * @param searchedSpills the spills up to this one have none of its identities
+     * @param activeAfter each id's key has a reading past this slide, so the ids hold until the floor passes it
      */
-    record Ingest(Stamp stamp, long arrivalMs, byte[] batch, long searchedSpills) implements Command {
+    record Ingest(Stamp stamp, long arrivalMs, byte[] batch, long searchedSpills, long activeAfter) implements Command {
         public static final int TAG = 1;
 
         /** In place of an arrival, for rows that came on time and have waited for a loan. */
@@ -75,12 +76,21 @@ public sealed interface Command {
 
         static Ingest read(ByteReader in, int version) {
             Stamp stamp = Stamp.read(in, version);
-            return new Ingest(stamp, in.getLong(), in.getBytes(), version < Formats.SPILLS ? 0 : in.getVarint());
+            return new Ingest(
+                    stamp,
+                    in.getLong(),
+                    in.getBytes(),
+                    version < Formats.SPILLS ? 0 : in.getVarint(),
+                    version < Formats.SORTED_BATCHES ? 0 : in.getSigned());
         }
 
         @Override
         public void write(ByteWriter out) {
-            stamp.write(out.putByte(TAG)).putLong(arrivalMs).putBytes(batch).putVarint(searchedSpills);
+            stamp.write(out.putByte(TAG))
+                    .putLong(arrivalMs)
+                    .putBytes(batch)
+                    .putVarint(searchedSpills)
+                    .putSigned(activeAfter);
         }
     }
 

@@ -1,124 +1,104 @@
 package io.surety.ingest.log;
 
+import io.surety.ingest.Formats;
+import io.surety.ingest.format7.OldBatch;
 import io.surety.kernels.IntKernels;
-import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
-import io.surety.protocol.bytes.ByteReader;
-import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.numbered.NumberedFormat;
 import io.surety.storage.block.HashKeyTable;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
- * A batch as the log holds it: the leader has put ids in place of the keys that it knows, so followers neither receive
- * those nor look them up. The other rows are strangers, and keep their keys.
- *
- * <p>An id passes to another key only when the floor reaches its newest reading. So the leader numbers only keys with a
- * reading past some slide, and the ids hold wherever the floor has not passed that slide.
- *
- * <pre>batch = that slide, rows, strangers, their row numbers, each id's step from the last, columns, any ranks</pre>
- *
- * Key columns have the strangers alone. One object serves batch after batch.
+ * A decoded batch: first the rows that came with ids, by second and then by id, and then the strangers, which came with
+ * keys. An {@link OldBatch} has them in any order. One object serves batch after batch.
  */
 public final class NumberedBatch {
+    private final NumberedFormat format;
     private final ReadingBatch readings;
     private final ReadingBatch strangers;
-    private final boolean[] isKey;
-    private final IdSteps steps = new IdSteps();
     private int[] ids = {};
-
-    private long[] strangerRows = {};
+    private int numbered;
     private boolean keysFilled;
 
     public NumberedBatch(StreamSchema schema) {
+        format = new NumberedFormat(schema);
         readings = new ReadingBatch(schema, 0);
         strangers = new ReadingBatch(schema, 0);
-        isKey = new boolean[schema.columns().size()];
-        schema.keyColumns().forEach(column -> isKey[column] = true);
     }
 
-    /** Turns a client's batch into the log's bytes, numbering the keys that have a reading past a slide. */
-    public byte[] encode(SentBatch sent, HashKeyTable keys, long activeAfter) {
-        ReadingBatch batch = sent.readings();
-        int rows = batch.size();
-        reserve(rows);
-
-        for (int from = 0; from < rows; from += HashKeyTable.LOOKUP_ROWS) {
-            int count = Math.min(HashKeyTable.LOOKUP_ROWS, rows - from);
-            keys.findAll(batch, from, count, ids);
-            keys.keepActive(ids, from, count, activeAfter);
-        }
-        listStrangers(batch);
-        ByteWriter out = new ByteWriter(64 + sent.valueBytes() + rows / 2);
-        out.putSigned(activeAfter).putVarint(rows).putVarint(strangers.size());
-        PackedLongs.write(out, strangerRows, 0, strangers.size());
-        steps.write(out, ids, rows);
-        for (int column = 0; column < isKey.length; column++) {
-            if (isKey[column]) {
-                strangers.writeColumn(out, column);
-            } else {
-                sent.copyColumn(out, column);
+    /** Takes in an entry's batch, and says whether its ids still hold. If not, it must not be used. */
+    public boolean load(Command.Ingest command, int version, HashKeyTable keys, long floor) {
+        byte[] encoded = command.batch();
+        if (version < Formats.SORTED_BATCHES) {
+            reserve(OldBatch.rowCount(encoded));
+            if (!OldBatch.read(encoded, floor, readings, ids, strangers)) {
+                return false;
             }
-        }
-        batch.writeRanks(out);
-        return out.toBytes();
-    }
-
-    private void listStrangers(ReadingBatch batch) {
-        strangers.truncate(0);
-        long[] marks = new long[Marks.wordsOf(batch.size())];
-        var _ = IntKernels.best().markBetween(ids, batch.size(), HashKeyTable.ABSENT, HashKeyTable.ABSENT, marks);
-        BitSet rows = BitSet.valueOf(marks);
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            strangerRows[strangers.size()] = row;
-            strangers.addRow(batch, row);
-        }
-    }
-
-    /** Takes in what {@link #encode} wrote, and says whether its ids still hold. If not, it must not be used. */
-    public boolean load(byte[] encoded, HashKeyTable keys, long floor) {
-        ByteReader in = new ByteReader(encoded);
-        long activeAfter = in.getSigned();
-        int rows = in.getCount(ReadingBatch.MAX_ROWS);
-        strangers.resize(in.getCount(rows));
-        if (floor > activeAfter && strangers.size() < rows) {
+            numbered = readings.size() - strangers.size();
+            keysFilled = false;
+        } else if (floor > command.activeAfter() && NumberedFormat.isNumbered(encoded)) {
             return false;
+        } else {
+            decode(encoded);
         }
-        readings.resize(rows);
-        reserve(rows);
-        PackedLongs.read(in, strangerRows, 0, strangers.size());
-        steps.read(in, ids, rows);
-        for (int column = 0; column < isKey.length; column++) {
-            (isKey[column] ? strangers : readings).readColumn(in, column);
-        }
-        readings.readRanks(in);
-        for (int stranger = 0; stranger < strangers.size(); stranger++) {
-            int row = (int) strangerRows[stranger];
-            ids[row] = HashKeyTable.ABSENT;
-            for (int column = 0; column < isKey.length; column++) {
-                if (isKey[column]) {
-                    readings.copyCell(row, column, strangers, stranger);
-                }
-            }
-        }
-        keysFilled = false;
         if (hasManyStrangers()) {
             fillKeys(keys);
         }
         return true;
     }
 
-    /** Gives every row its key. */
-    public void fillKeys(HashKeyTable keys) {
-        keys.copyKeys(ids, readings);
-        keysFilled = true;
+    /** Takes a {@link NumberedFormat} or an encoded {@link ReadingBatch}, or throws {@link MalformedBytesException}. */
+    void decode(byte[] encoded) {
+        reserve(ReadingBatch.rowCount(encoded));
+        if (NumberedFormat.isNumbered(encoded)) {
+            format.read(encoded, readings, ids, strangers);
+            numberFirst(readings.size() - strangers.size());
+        } else {
+            readings.load(encoded);
+            numberFirst(0);
+        }
     }
 
-    /** Their key columns alone. */
+    private void numberFirst(int rows) {
+        numbered = rows;
+        keysFilled = rows == 0;
+        Arrays.fill(ids, rows, readings.size(), HashKeyTable.ABSENT);
+    }
+
+    /** Gives every row its key. */
+    public void fillKeys(HashKeyTable keys) {
+        if (!keysFilled) {
+            keys.copyKeys(ids, readings);
+            keysFilled = true;
+        }
+    }
+
+    /** Makes strangers of all rows. */
+    void dropIds(HashKeyTable keys) {
+        fillKeys(keys);
+        numberFirst(0);
+    }
+
+    /** Keeps some rows, which ascend. {@link #strangers} may still have the others. */
+    void keep(int[] rows) {
+        int keptNumbered = 0;
+        for (int at = 0; at < rows.length; at++) {
+            ids[at] = ids[rows[at]];
+            keptNumbered += rows[at] < numbered ? 1 : 0;
+        }
+        numbered = keptNumbered;
+        readings.keep(rows);
+    }
+
+    /** How many rows came with ids. */
+    public int numbered() {
+        return numbered;
+    }
+
     public ReadingBatch strangers() {
-        return strangers;
+        return numbered == 0 ? readings : strangers;
     }
 
     /** The rows. Only strangers are sure to have their keys. */
@@ -131,9 +111,9 @@ public final class NumberedBatch {
         return ids;
     }
 
-    /** Whether looking up all rows together is quicker than each stranger alone. All rows then have their keys. */
+    /** Whether looking up all rows together is quicker than each stranger alone. All rows of an entry then have their keys. */
     public boolean hasManyStrangers() {
-        return strangers.size() > readings.size() / 8;
+        return readings.size() - numbered > readings.size() / 8;
     }
 
     /** A copy of some rows, with their keys. */
@@ -148,10 +128,8 @@ public final class NumberedBatch {
     }
 
     private void reserve(int rows) {
-        if (rows > strangerRows.length) {
-            int capacity = Math.max(rows, Math.min(ReadingBatch.MAX_ROWS, 2 * strangerRows.length));
-            ids = Arrays.copyOf(ids, capacity + IntKernels.SPARE);
-            strangerRows = Arrays.copyOf(strangerRows, capacity);
+        if (rows + IntKernels.SPARE > ids.length) {
+            ids = new int[Math.max(rows, Math.min(ReadingBatch.MAX_ROWS, 2 * ids.length)) + IntKernels.SPARE];
         }
     }
 }

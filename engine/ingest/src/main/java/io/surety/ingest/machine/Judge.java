@@ -12,7 +12,6 @@ import io.surety.ingest.log.BatchBuffers;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.log.NumberedBatch;
-import io.surety.ingest.log.SentBatch;
 import io.surety.ingest.machine.Ruling.Finding;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -148,18 +147,11 @@ final class Judge {
         Arrays.setAll(cursors, _ -> new Cursor());
     }
 
-    /** At the leader, turns a client's batch into the bytes for {@link #judge}. See {@link NumberedBatch#encode}. */
-    byte[] number(SentBatch sent, long activeAfter) {
-        return BatchBuffers.of(store.buffers(), sent.readings().schema())
-                .numbered()
-                .encode(sent, store.keys(), activeAfter);
-    }
-
     Ruling judge(Command.Ingest command, long clockMs) {
         HashKeyTable keys = store.keys();
         numbered = BatchBuffers.of(store.buffers(), schema).numbered();
         batch = numbered.readings();
-        if (!numbered.load(command.batch(), keys, store.floor())) {
+        if (!numbered.load(command, version, keys, store.floor())) {
             return new Ruling.Outdated();
         }
         batchNumber++;

@@ -245,13 +245,19 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         return state.safeFloor(floor);
     }
 
-    /**
-     * At the leader, makes the command for a client's batch. Earlier entries have earlier stamps, so they cannot raise the
-     * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
-     */
+    /** At the leader, makes the command for a client's batch. */
     public Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs, long searchedSpills) {
-        long activeAfter = Math.max(state.store.floor(), forgottenThrough(Math.max(state.clockMs, arrivalMs)) + 1);
-        return new Command.Ingest(stamp, arrivalMs, state.judge.number(sent, activeAfter), searchedSpills);
+        long activeAfter = activeAfter(arrivalMs);
+        return new Command.Ingest(
+                stamp, arrivalMs, sent.encode(state.store.keys(), activeAfter), searchedSpills, activeAfter);
+    }
+
+    /**
+     * The slide past which a key needs a reading, for a batch to name it by its id. Earlier entries have earlier stamps, so
+     * they cannot raise the floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
+     */
+    public long activeAfter(long arrivalMs) {
+        return Math.max(state.store.floor(), forgottenThrough(Math.max(state.clockMs, arrivalMs)) + 1);
     }
 
     /** Names who copies the spills of another replica's snapshot, given that replica. Until then none is taken. */

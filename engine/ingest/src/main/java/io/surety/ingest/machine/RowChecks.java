@@ -79,7 +79,7 @@ public final class RowChecks {
     }
 
     /** A key that has an id was checked when it got that. */
-    boolean allValid(NumberedBatch batch) {
+    public boolean allValid(NumberedBatch batch) {
         List<Integer> keyColumns = batch.readings().schema().keyColumns();
         return checks.stream()
                 .allMatch(check ->

@@ -8,6 +8,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.numbered.Proof;
 import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
@@ -191,6 +192,11 @@ public final class HashKeyTable implements KeyTable {
                 ids[row] = ABSENT;
             }
         }
+    }
+
+    /** The {@link Proof} of a batch that means the present keys by its first ids, which are below the limit. */
+    public long proofOf(int[] ids, int count) {
+        return index.proofOf(ids, count);
     }
 
     /** Sets the key columns of every row whose id is not ABSENT. */

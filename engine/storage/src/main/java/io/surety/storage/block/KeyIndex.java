@@ -8,6 +8,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.numbered.Proof;
 import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,6 +32,9 @@ final class KeyIndex {
     private final @Nullable String[][] texts;
     private long textBytes;
 
+    /** Each id's key as a {@link Proof} has it, if some part is text. Others are quick to make from their records. */
+    private long[] digests = new long[0];
+
     KeyIndex(StreamSchema schema, long seed) {
         this.seed = seed;
         keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
@@ -52,6 +56,7 @@ final class KeyIndex {
     long heapBytes() {
         return slots.heapBytes()
                 + HeapSize.of(records)
+                + HeapSize.of(digests)
                 + (anyText ? HeapSize.ofArray(records.length, HeapSize.REFERENCE) : 0)
                 + textBytes;
     }
@@ -75,6 +80,48 @@ final class KeyIndex {
                 }
             }
         }
+    }
+
+    /** Each loop is short, so that its cache misses overlap. */
+    long proofOf(int[] ids, int count) {
+        long proof = 0;
+        for (int from = 0; from < count; from += hashes.length) {
+            int size = Math.min(hashes.length, count - from);
+            loadDigests(ids, from, size);
+            for (int i = 0; i < size; i++) {
+                proof += Proof.of(hashes[i], ids[from + i]);
+            }
+        }
+        return proof;
+    }
+
+    private void loadDigests(int[] ids, int from, int size) {
+        if (anyText) {
+            for (int i = 0; i < size; i++) {
+                hashes[i] = digests[ids[from + i]];
+            }
+            return;
+        }
+        for (int i = 0; i < size; i++) {
+            hashes[i] = records[ids[from + i] * parts];
+        }
+        for (int i = 0; i < size; i++) {
+            hashes[i] = Proof.fold(Proof.SEED, hashes[i]);
+        }
+        for (int part = 1; part < parts; part++) {
+            for (int i = 0; i < size; i++) {
+                hashes[i] = Proof.fold(hashes[i], records[ids[from + i] * parts + part]);
+            }
+        }
+    }
+
+    private void noteDigest(int id) {
+        long digest = Proof.SEED;
+        for (int part = 0; part < parts; part++) {
+            digest = Proof.fold(
+                    digest, isText[part] ? Proof.partOf(Proof.SEED, stringPart(id, part)) : longPart(id, part));
+        }
+        digests[id] = digest;
     }
 
     /** The id of a row's key, or ABSENT. */
@@ -187,6 +234,9 @@ final class KeyIndex {
 
     /** Lets an id be found by the key that it has. */
     void add(int id) {
+        if (anyText) {
+            noteDigest(id);
+        }
         slots.add(id);
     }
 
@@ -210,6 +260,7 @@ final class KeyIndex {
 
     void resize(int ids) {
         records = Arrays.copyOf(records, Math.multiplyExact(ids, parts));
+        digests = Arrays.copyOf(digests, anyText ? ids : 0);
         for (int part = 0; anyText && part < parts; part++) {
             texts[part] = Arrays.copyOf(texts[part], isText[part] ? ids : 0);
         }
@@ -271,17 +322,8 @@ final class KeyIndex {
         }
     }
 
-    /** Not String.hashCode, whose collisions are easy to come by. */
     private long hashOfText(String text) {
-        long hash = seed + text.length();
-        long word = 0;
-        for (int i = 0; i < text.length(); i++) {
-            word = word << Character.SIZE | text.charAt(i);
-            if ((i & 3) == 3) {
-                hash = mix(hash, word);
-            }
-        }
-        return mix(hash, word);
+        return Proof.partOf(seed, text);
     }
 
     private long hashOfId(int id) {

@@ -1,0 +1,2 @@
+/** Reads what entries had up to format 7. */
+package io.surety.ingest.format7;
