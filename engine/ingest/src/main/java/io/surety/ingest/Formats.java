@@ -23,6 +23,9 @@ public final class Formats {
     /** The first that does not write off a hold's keys as its first slides run out. */
     public static final int OWED_TO_DEADLINES = 8;
 
+    /** The first whose open readings are dealt by stripe, and sealed ahead of their close. */
+    public static final int DENSE_SLIDES = 8;
+
     /** The first that remembers the fleet as it stood before each closed slide. */
     public static final int CENSUSES = 8;
 
@@ -110,6 +113,13 @@ public final class Formats {
                         version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null,
                         version >= SETTLED_TERMS && in.getBoolean(),
                         version < SETTLED_TERMS ? 0 : in.getCount(Integer.MAX_VALUE)));
+    }
+
+    public static BlockStore.Manner mannerIn(int version) {
+        if (version >= DENSE_SLIDES) {
+            return BlockStore.Manner.DENSE;
+        }
+        return version >= TILES ? BlockStore.Manner.OLD_TILES : BlockStore.Manner.LISTED;
     }
 
     public static BlockStore.Kinds openKindsIn(int version) {

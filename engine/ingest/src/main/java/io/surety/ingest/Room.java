@@ -81,7 +81,7 @@ public record Room(int keys, int openReadings, int openSeconds, int spillRoom) {
     }
 
     /** How many open readings some tiles count as. A snapshot or a close copies them, at about half their size. */
-    public static long weightOfPlaced(StreamSchema schema, long bytes) {
+    public static long weightOfDense(StreamSchema schema, long bytes) {
         return Math.ceilDiv(bytes + bytes / 2, bytesPerOpenReading(schema));
     }
 

@@ -15,8 +15,13 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.SlideLog;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Readings that sit in tiles are charged for those. */
+/** Seconds with many readings: their verdicts, and the heap that they are charged. */
 class DenseSecondsTest implements PartitionListener {
     static final StreamSchema SCHEMA = new StreamSchema(
             Stream.concat(PLUGS.columns().stream().limit(3), Stream.of(new Column("load", ColumnType.BIGINT)))
@@ -42,6 +47,7 @@ class DenseSecondsTest implements PartitionListener {
     private final SingleMachine host = new SingleMachine(1);
     private Room room = Room.MOST;
     private long clockMs = 5_000;
+    private long floor = Long.MIN_VALUE;
     private long chargedBytes;
     private int logs;
 
@@ -91,10 +97,96 @@ class DenseSecondsTest implements PartitionListener {
             assertThat(replica.openBytes()).isEqualTo(leader.openBytes());
             assertThat(replica.state()).isEqualTo(leader.state());
             refusals += findings.contains(Ruling.Finding.NO_ROOM) ? 1 : 0;
-            tiled += Long.signum(leader.store().placedBytes());
+            tiled += Long.signum(leader.store().denseBytes());
         }
         assertThat(refusals).isPositive();
         assertThat(tiled).isGreaterThan(100);
+    }
+
+    /** Only one replica is sealed for snapshots and previews, so the other knows less of its keys' newest times. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void verdictsAreTrueAndAlikeWheneverAReplicaSeals(int seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        PartitionMachine lazy = machine();
+        PartitionMachine eager = machine();
+        Map<List<Long>, Long> saved = new HashMap<>();
+        List<ReadingBatch> sent = new ArrayList<>();
+        Set<Ruling.Finding> met = new HashSet<>();
+        for (int step = 0; step < 200; step++) {
+            room = new Room(Integer.MAX_VALUE, seed % 3 == 0 && random.nextInt(8) == 0 ? 9_000 : 1 << 20);
+            clockMs += step % 50 == 49 ? 50_000 : random.nextInt(300);
+            floor = clockMs / 1000 - 7;
+            sent.add(
+                    step > 5 && random.nextInt(4) == 0
+                            ? sent.get(step - 1 - random.nextInt(5))
+                            : unevenBatch(random, 100 * step, seed % 2 == 0));
+            ReadingBatch batch = sent.getLast();
+            batch.longs(3)[random.nextInt(batch.size())]++;
+            byte[] entry = entryOf(random.nextBoolean() ? lazy : eager, batch);
+
+            Map<List<Long>, Ruling.Finding> findings = findingsOf(lazy, entry);
+            assertThat(findingsOf(eager, entry)).isEqualTo(findings);
+            assertThat(eager.openBytes()).isEqualTo(lazy.openBytes());
+            assertThat(eager.store().keys().digest())
+                    .isEqualTo(lazy.store().keys().digest());
+            for (int row = 0; row < batch.size(); row++) {
+                Ruling.Finding finding = findings.get(identityOf(batch, row));
+                Long load = saved.get(identityOf(batch, row));
+                if (finding == null) {
+                    assertThat(saved.put(identityOf(batch, row), batch.longs(3)[row]))
+                            .isNull();
+                } else if (finding == Ruling.Finding.DUPLICATE || finding == Ruling.Finding.CONFLICT) {
+                    assertThat(load == batch.longs(3)[row]).isEqualTo(finding == Ruling.Finding.DUPLICATE);
+                } else if (finding != Ruling.Finding.CLOSED && finding != Ruling.Finding.ELSEWHERE) {
+                    assertThat(load).isNull();
+                }
+                met.add(finding);
+            }
+            if (random.nextBoolean()) {
+                eager.restore(eager.state());
+            }
+        }
+        assertThat(eager.state()).isEqualTo(lazy.state());
+        assertThat(met).contains(Ruling.Finding.DUPLICATE, Ruling.Finding.CONFLICT);
+        assertThat(lazy.store().keys().reuses()).isPositive();
+    }
+
+    /** Mostly of one second, from a fleet that moves on. Its identities differ. */
+    private ReadingBatch unevenBatch(Random random, int firstKey, boolean withBusyKeys) {
+        long startMs = (clockMs / 1000 - (random.nextInt(4) == 0 ? random.nextInt(6) : 0)) * 1000;
+        long[] identities = random.longs(1 + random.nextInt(2_000))
+                .map(_ -> withBusyKeys && random.nextInt(5) == 0
+                        ? 1000L * random.nextInt(5) + random.nextInt(1000)
+                        : 1000L * (firstKey + 5 + random.nextInt(9_000)) + (random.nextInt(300) == 0 ? 1 : 0))
+                .distinct()
+                .toArray();
+        if (random.nextBoolean()) {
+            Arrays.sort(identities);
+        }
+        ReadingBatch batch = batchOf(
+                startMs,
+                identities.length,
+                row -> identities[row] / 1000,
+                _ -> random.nextInt(9_000) == 0 ? random.nextLong() : random.nextInt(2));
+        for (int row = 0; row < batch.size(); row++) {
+            batch.longs(0)[row] += identities[row] % 1000 - (random.nextInt(500) == 0 ? 1000 : 0);
+        }
+        return batch;
+    }
+
+    private static Map<List<Long>, Ruling.Finding> findingsOf(PartitionMachine machine, byte[] entry) {
+        var results = (PartitionMachine.Results) machine.apply(0, entry);
+        Ruling.Judged judged = (Ruling.Judged) results.byCommand().getLast();
+        Map<List<Long>, Ruling.Finding> findings = new HashMap<>();
+        for (int row = 0; row < judged.findings().size(); row++) {
+            findings.put(identityOf(judged.unsaved(), row), judged.findings().get(row));
+        }
+        return findings;
+    }
+
+    private static List<Long> identityOf(ReadingBatch batch, int row) {
+        return List.of(batch.longs(2)[row], batch.longs(0)[row]);
     }
 
     @Test
@@ -171,16 +263,7 @@ class DenseSecondsTest implements PartitionListener {
                 .<Command>map(batch ->
                         leader.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Stamp.NOW, clockMs, Long.MAX_VALUE))
                 .toList();
-        return new Entry(
-                        Formats.VERSION,
-                        List.of(),
-                        false,
-                        room,
-                        commands,
-                        clockMs,
-                        Long.MIN_VALUE,
-                        Long.MAX_VALUE,
-                        List.of())
+        return new Entry(Formats.VERSION, List.of(), false, room, commands, clockMs, floor, Long.MAX_VALUE, List.of())
                 .encode(0);
     }
 

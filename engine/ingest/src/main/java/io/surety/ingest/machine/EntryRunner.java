@@ -53,7 +53,7 @@ final class EntryRunner {
             judge.followColumns();
         }
         holds.follow(entry.version());
-        state.imports.followTiles(entry.version() >= Formats.TILES);
+        state.imports.followManner(Formats.mannerIn(entry.version()));
         allowances.learn(entry.terms());
         long endMs = Math.max(state.clockMs, entry.clockMs());
         followTerms(entry, endMs);
@@ -67,6 +67,9 @@ final class EntryRunner {
             results.add(run(command, endMs));
         }
         advanceClock(entry.clockMs());
+        if (store.settle()) {
+            judge.recount();
+        }
         if (holds.any()) {
             if (holds.old() != null) {
                 oldHolds().noteGains(state.clockMs);

@@ -62,7 +62,7 @@ final class Headway {
 
     private long weightThrough(long slide) {
         return store.listedRowsThrough(slide)
-                + Room.weightOfPlaced(store.schema(), store.placedBytesThrough(slide))
+                + Room.weightOfDense(store.schema(), store.denseBytesThrough(slide))
                 + Room.weightOfPacked(store.schema(), store.packedBytesThrough(slide));
     }
 }

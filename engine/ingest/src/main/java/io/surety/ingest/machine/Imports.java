@@ -56,11 +56,14 @@ record Imports(
     }
 
     /** A slide that was imported in part came in the order of its values, so it must begin again in that of its keys. */
-    void followTiles(boolean tiled) {
-        if (tiled && !store.isPlacing() && store.closedThrough() < tenure.after()) {
-            store.discard(store.closedThrough() + 1);
-            judge.recount();
+    void followManner(BlockStore.Manner manner) {
+        if (manner == store.manner()) {
+            return;
         }
-        store.setPlacing(tiled);
+        if (store.manner() == BlockStore.Manner.LISTED && store.closedThrough() < tenure.after()) {
+            store.discard(store.closedThrough() + 1);
+        }
+        store.setManner(manner);
+        judge.recount();
     }
 }

@@ -140,7 +140,7 @@ final class Judge {
         homes = new Homes(schema);
         this.occupancy = occupancy;
         refusals = cutoffs.refusals();
-        mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
+        mostWeightOfTile = Room.weightOfDense(schema, store.mostBytesOfTile());
         checks = new RowChecks(schema);
         numbered = new NumberedBatch(schema);
         batch = numbered.readings();
@@ -241,7 +241,7 @@ final class Judge {
     void followColumns() {
         schema = store.schema();
         checks = new RowChecks(schema);
-        mostWeightOfTile = Room.weightOfPlaced(schema, store.mostBytesOfTile());
+        mostWeightOfTile = Room.weightOfDense(schema, store.mostBytesOfTile());
         recount();
     }
 
@@ -347,7 +347,7 @@ final class Judge {
         }
         keys.noteReading(id, timeMs, batch.sequenceOf(row));
         int listedBefore = readings.listedRows();
-        long bytesBefore = readings.placedBytes();
+        long bytesBefore = readings.denseBytes();
         readings.add(id, batch, row);
         occupancy.weighGrowth(readings, listedBefore, bytesBefore);
         cursor.room--;
@@ -463,12 +463,12 @@ final class Judge {
             return saved;
         }
         int from = saved + 1;
-        // Each row might open a tile.
+        // Each row of an old log might open a tile.
         long sureToFit = Math.max(0, cursor.mostOpenReadings - occupancy.takenRoom())
-                / (store.isPlacing() ? mostWeightOfTile : 1);
+                / (store.manner() == BlockStore.Manner.OLD_TILES ? mostWeightOfTile : 1);
         int most = (int) Math.min(Math.min(end - from, sureToFit), Math.min(cursor.room, ownRoomIn(cursor)));
         int listedBefore = cursor.readings.listedRows();
-        long bytesBefore = cursor.readings.placedBytes();
+        long bytesBefore = cursor.readings.denseBytes();
         int to = cursor.readings.addWhileNew(batch, from, from + most, numbered.ids(), store.keys());
         cursor.room -= to - from;
         occupancy.weighGrowth(cursor.readings, listedBefore, bytesBefore);
@@ -522,7 +522,7 @@ final class Judge {
         cursor.mostOpenReadings = occupancy.limitFor(slide, version, holds.any());
         cursor.mostOwnReadings = Room.readingsOfOneSecond(
                 Math.max(occupancy.room().openReadings(), cursor.mostOpenReadings),
-                store.isPlacing() ? store.keys().size() : 0);
+                store.manner() == BlockStore.Manner.LISTED ? 0 : store.keys().size());
         cursor.mayBeRefused = !dated && refusals.hasRowsOf(slide);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }

@@ -20,7 +20,7 @@ final class Occupancy {
     /** What the listed, placed and packed readings count as. */
     private long openReadings;
 
-    private long placedBytes;
+    private long denseBytes;
     private long weightOfSeconds;
     private Room room = Room.MOST;
 
@@ -86,9 +86,9 @@ final class Occupancy {
     }
 
     void recount() {
-        placedBytes = store.placedBytes();
+        denseBytes = store.denseBytes();
         openReadings = store.listedRows()
-                + Room.weightOfPlaced(store.schema(), placedBytes)
+                + Room.weightOfDense(store.schema(), denseBytes)
                 + Room.weightOfPacked(store.schema(), store.packedBytes() + spills.heapBytes());
         weighSeconds();
     }
@@ -100,11 +100,11 @@ final class Occupancy {
     /** Gives just what {@link #recount} would, as a replica that starts from a snapshot does that. */
     void weighGrowth(SlideReadings readings, int listedBefore, long bytesBefore) {
         openReadings += readings.listedRows() - listedBefore;
-        long moreBytes = readings.placedBytes() - bytesBefore;
+        long moreBytes = readings.denseBytes() - bytesBefore;
         if (moreBytes != 0) {
-            openReadings -= Room.weightOfPlaced(store.schema(), placedBytes);
-            placedBytes += moreBytes;
-            openReadings += Room.weightOfPlaced(store.schema(), placedBytes);
+            openReadings -= Room.weightOfDense(store.schema(), denseBytes);
+            denseBytes += moreBytes;
+            openReadings += Room.weightOfDense(store.schema(), denseBytes);
         }
     }
 }

@@ -90,7 +90,6 @@ class HeapChargeTest {
                                 + " SELECT site, COUNT(*) FILTER (WHERE m > fleet) AS above FROM d JOIN f USING (window_end) GROUP BY window_end, site")
                         .replace("HOP", hop));
         BlockStore blocks = new BlockStore(Reading.SCHEMA, () -> log, 0, 1);
-        blocks.setPlacing(true);
         KeyedOperators operators = operators(plan, blocks);
         ReadingBatch batch = new ReadingBatch(Reading.SCHEMA, KEYS);
         for (int key = 0; key < KEYS; key++) {

@@ -31,9 +31,16 @@ public final class Block {
                 .anyMatch(timeMs -> StreamSchema.slideOf(timeMs) != slide)) {
             throw new IllegalArgumentException("a row is not in slide " + slide);
         }
-        SlideReadings readings = new SlideReadings(layout, slide, new Spares(layout));
-        readings.addAll(batch, 0, batch.size(), keyIds);
-        return readings.seal(new Buffers());
+        ListedRows rows = new ListedRows(layout);
+        long[][] columns = layout.arraysOf(batch);
+        for (int row = 0; row < batch.size(); row++) {
+            rows.add(keyIds[row], batch, columns, row);
+        }
+        return of(layout, slide, rows, new Buffers());
+    }
+
+    static Block of(BlockColumns layout, long slide, ListedRows rows, Buffers buffers) {
+        return new Block(layout, slide, Sealer.seal(layout, rows, buffers), buffers);
     }
 
     public int size() {
@@ -72,6 +79,11 @@ public final class Block {
     /** A damaged size must not exhaust the heap. */
     private int expectedRows() {
         return Math.min(size(), PackedLongs.mostValuesIn(bytes.length));
+    }
+
+    /** Every tile's number is below this. */
+    int tileLimit() {
+        return directory.tiles() == 0 ? 0 : directory.numberAt(directory.tiles() - 1) + 1;
     }
 
     byte[] bytes() {

@@ -72,8 +72,10 @@ final class BlockFormat {
 
         /** Of the first tile with this number or a higher one. */
         int indexOf(int number) {
-            int low = 0;
-            for (int high = tiles; low < high; ) {
+            // Most blocks lack few tiles, if any.
+            int high = Math.clamp(number, 0, tiles);
+            int low = high == 0 || numberAt(high - 1) < number ? high : 0;
+            while (low < high) {
                 int middle = (low + high) >>> 1;
                 if (numberAt(middle) < number) {
                     low = middle + 1;

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,9 +37,23 @@ public final class BlockStore implements BlockSource {
         ALL
     }
 
+    /** How a slide with many readings keeps them. The heap that is charged depends on it, so old logs replay in their own. */
+    public enum Manner {
+        LISTED,
+        OLD_TILES,
+        DENSE
+    }
+
     // The flags of what is written.
-    private static final int PLACING = 1;
+    private static final int OLD_TILES = 1;
     private static final int WIDENED = 2;
+    private static final int DENSE = 4;
+
+    /** Reading the tiles of so many keys costs about as much as another call to the disk. */
+    private static final int MOST_KEYS_READ_OVER = 6 * Tiles.KEYS;
+
+    /** Settling so many keeps the loop for some milliseconds. */
+    private static final int MOST_SETTLED_A_STEP = 1 << 19;
 
     private final long hashSeed;
 
@@ -61,7 +76,7 @@ public final class BlockStore implements BlockSource {
         this.schema = schema;
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
-        spares = new Spares(layout);
+        spares = newSpares();
         logged = new LoggedBlocks(layout, log, origin);
         keys = new HashKeyTable(schema, hashSeed);
         closedThrough = origin;
@@ -92,11 +107,15 @@ public final class BlockStore implements BlockSource {
     }
 
     private void setNullable(List<Column> nullable) {
-        boolean placing = spares.placing;
+        Manner manner = spares.manner;
         schema = schema.withCoded(nullable);
         layout = BlockColumns.of(schema);
-        spares = new Spares(layout);
-        spares.placing = placing;
+        spares = newSpares();
+        spares.manner = manner;
+    }
+
+    private Spares newSpares() {
+        return new Spares(layout, this::buffers, () -> keys.idLimit());
     }
 
     /** Those of its loop. */
@@ -148,16 +167,20 @@ public final class BlockStore implements BlockSource {
         SlideReadings readings = open.remove(slide);
         if (readings != null) {
             totals.closed(readings);
+            readings.discard();
         }
     }
 
-    public boolean isPlacing() {
-        return spares.placing;
+    public Manner manner() {
+        return spares.manner;
     }
 
-    /** Placing changes the order in which readings are packed, so it is off to replay a log from before there was any. */
-    public void setPlacing(boolean placing) {
-        spares.placing = placing;
+    public void setManner(Manner manner) {
+        boolean changesKinds = (manner == Manner.DENSE) != (spares.manner == Manner.DENSE);
+        spares.manner = manner;
+        if (changesKinds) {
+            open.values().forEach(SlideReadings::followManner);
+        }
     }
 
     /** An open slide, or null if it has no readings. */
@@ -239,6 +262,27 @@ public final class BlockStore implements BlockSource {
         }
     }
 
+    /**
+     * Seals the oldest dense slides whose readings have mostly come, which makes them far smaller. That is taken to be so once later
+     * ones have half as many again. Says whether any has changed.
+     */
+    public boolean settle() {
+        long done = 0;
+        while (done < MOST_SETTLED_A_STEP && totals.settled().unsettled.size() > 1) {
+            SlideReadings oldest = open.get(totals.unsettled.firstLong());
+            long lacking = oldest.looseRows() * 5L / 2;
+            for (LongIterator slides = totals.unsettled.iterator(); lacking > 0 && slides.hasNext(); ) {
+                lacking -= open.get(slides.nextLong()).looseRows();
+            }
+            if (lacking > 0) {
+                break;
+            }
+            oldest.settle();
+            done += StripeOrder.KEYS + oldest.looseRows();
+        }
+        return done > 0;
+    }
+
     /** How many rows packing would take. */
     public long packableRows(boolean tight) {
         return tight ? totals.settled().tightlyPackableRows : totals.settled().packableRows;
@@ -273,7 +317,7 @@ public final class BlockStore implements BlockSource {
         return sumThrough(slide, SlideReadings::looseRows);
     }
 
-    /** The loose ones that are in no tile. */
+    /** The loose ones of sparse slides. */
     public long listedRows() {
         return totals.settled().listedRows;
     }
@@ -282,18 +326,18 @@ public final class BlockStore implements BlockSource {
         return sumThrough(slide, SlideReadings::listedRows);
     }
 
-    /** The heap that the open tiles take, which is the same at every replica. */
-    public long placedBytes() {
-        return totals.settled().placedBytes;
+    /** The heap that the other loose ones are charged, which is the same at every replica. */
+    public long denseBytes() {
+        return totals.settled().denseBytes;
     }
 
-    public long placedBytesThrough(long slide) {
-        return sumThrough(slide, SlideReadings::placedBytes);
+    public long denseBytesThrough(long slide) {
+        return sumThrough(slide, SlideReadings::denseBytes);
     }
 
-    /** The most that a tile takes, all of which its first reading may need. */
+    /** The most that an old tile takes, all of which its first reading may need. */
     public long mostBytesOfTile() {
-        return PlacedRows.mostBytesOfTile(layout);
+        return OldTiles.mostBytesOfTile(layout);
     }
 
     /** The heap that the packed ones take, which is the same at every replica. */
@@ -367,7 +411,7 @@ public final class BlockStore implements BlockSource {
             SlideReadings readings = open.remove(closing);
             lastClosedRows = readings.size();
             items.add(logged.takeIn(closing, readings.seal(buffers())));
-            readings.retire();
+            spares.noteClose();
         }
         logged.append(new Span(closedThrough, slide, items));
         closedThrough = slide;
@@ -398,18 +442,23 @@ public final class BlockStore implements BlockSource {
 
     /**
      * Looks up the identities of some rows in a closed slide, and tells which of them are a DUPLICATE or a CONFLICT. Only
-     * their keys' tiles are decoded, and each once.
+     * their keys' tiles are read.
      *
      * @param rows at least one. It reorders them.
      * @param keyIds by row
      */
     public void search(long slide, ReadingBatch batch, int[] rows, int[] keyIds, ObjIntConsumer<Verdict> onFound) {
         IntArrays.radixSortIndirect(rows, keyIds, false);
-        Tiles tiles = readTiles(slide, keyIds[rows[0]] / Tiles.KEYS, keyIds[rows[rows.length - 1]] / Tiles.KEYS + 1);
-        for (int row : rows) {
-            Verdict verdict = tiles.compare(layout, keyIds[row], batch, row);
-            if (verdict != null) {
-                onFound.accept(verdict, row);
+        for (int from = 0, end = 0; from < rows.length; from = end) {
+            do {
+                end++;
+            } while (end < rows.length && keyIds[rows[end]] - keyIds[rows[end - 1]] < MOST_KEYS_READ_OVER);
+            Tiles tiles = readTiles(slide, keyIds[rows[from]] / Tiles.KEYS, keyIds[rows[end - 1]] / Tiles.KEYS + 1);
+            for (int i = from; i < end; i++) {
+                Verdict verdict = tiles.compare(layout, keyIds[rows[i]], batch, rows[i]);
+                if (verdict != null) {
+                    onFound.accept(verdict, rows[i]);
+                }
             }
         }
     }
@@ -417,7 +466,7 @@ public final class BlockStore implements BlockSource {
     /** About what {@link #write} takes. A buffer that grew to that size would be copied several times. */
     public long likelyWrittenBytes() {
         return packedBytes()
-                + placedBytes() / 2
+                + denseBytes()
                 + (long) keys.idLimit() * schema.keyColumns().size() * Long.BYTES;
     }
 
@@ -425,7 +474,9 @@ public final class BlockStore implements BlockSource {
     public void write(ByteWriter out) {
         out.putSigned(closedThrough)
                 .putSigned(floor)
-                .putByte((spares.placing ? PLACING : 0) | (layout.nullables() > 0 ? WIDENED : 0));
+                .putByte((spares.manner == Manner.OLD_TILES ? OLD_TILES : 0)
+                        | (spares.manner == Manner.DENSE ? DENSE : 0)
+                        | (layout.nullables() > 0 ? WIDENED : 0));
         if (layout.nullables() > 0) {
             Column.writeAll(out, schema.nullable());
         }
@@ -438,8 +489,9 @@ public final class BlockStore implements BlockSource {
     public void restore(ByteReader in, Kinds kinds) {
         closedThrough = in.getSigned();
         floor = in.getSigned();
-        int flags = kinds == Kinds.ALL ? in.getCount(PLACING | WIDENED) : 0;
-        spares.placing = (flags & PLACING) != 0;
+        int flags = kinds == Kinds.ALL ? in.getCount(OLD_TILES | WIDENED | DENSE) : 0;
+        spares.manner =
+                (flags & DENSE) != 0 ? Manner.DENSE : (flags & OLD_TILES) != 0 ? Manner.OLD_TILES : Manner.LISTED;
         setNullable((flags & WIDENED) != 0 ? Column.readAll(in) : List.of());
         // The heap may not hold the old state beside the new.
         open.clear();

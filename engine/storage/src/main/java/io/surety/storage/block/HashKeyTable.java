@@ -1,6 +1,5 @@
 package io.surety.storage.block;
 
-import io.surety.kernels.Kernels;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
@@ -9,14 +8,13 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.protocol.numbered.Proof;
-import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Numbers a partition's keys, and remembers each one's newest reading. Ids depend only on the order of the calls, never
@@ -43,9 +41,6 @@ public final class HashKeyTable implements KeyTable {
     /** A free id below one in use keeps its place in the arrays. */
     private static final int FREE_IDS_LIKE_A_KEY = 4;
 
-    /** The newest reading of an id that has no key. */
-    private static final long FREE = Long.MIN_VALUE;
-
     // Searching for one row waits for each cache miss in turn, so it pays only between long runs.
     private static final int FREE_SEARCHES = 4;
     private static final int ROWS_A_SEARCH = 6;
@@ -53,11 +48,9 @@ public final class HashKeyTable implements KeyTable {
 
     private final KeyIndex index;
     private final StreamSchema schema;
-    private final boolean sequenced;
 
-    // Of each id's newest reading. Apart from the keys, which a follower seldom needs.
-    private long[] newestMs = new long[0];
-    private long[] newestSequences = new long[0];
+    /** Apart from the keys, which a follower seldom needs. */
+    private final NewestTimes newest;
 
     private final IntHeapPriorityQueue freeIds = new IntHeapPriorityQueue();
     private int idLimit;
@@ -77,7 +70,7 @@ public final class HashKeyTable implements KeyTable {
     HashKeyTable(StreamSchema schema, long seed) {
         this.schema = schema;
         index = new KeyIndex(schema, seed);
-        sequenced = schema.sequenceColumn() >= 0;
+        newest = new NewestTimes(schema.sequenceColumn() >= 0);
     }
 
     @Override
@@ -106,10 +99,7 @@ public final class HashKeyTable implements KeyTable {
     }
 
     public long heapBytes() {
-        return index.heapBytes()
-                + (long) Integer.BYTES * freeIds.size()
-                + HeapSize.of(newestMs)
-                + HeapSize.of(newestSequences);
+        return index.heapBytes() + (long) Integer.BYTES * freeIds.size() + newest.heapBytes();
     }
 
     /** The id of a row's key, or {@link #ABSENT}. */
@@ -161,7 +151,7 @@ public final class HashKeyTable implements KeyTable {
 
     private int findSoonAfter(int passedId, ReadingBatch batch, int row) {
         for (int id = passedId + 1; id <= passedId + MOST_SKIPPED_IDS && id < idLimit; id++) {
-            if (index.matches(id, batch, row) && (freeIds.isEmpty() || newestMs[id] != FREE)) {
+            if (index.matches(id, batch, row) && (freeIds.isEmpty() || !newest.isFree(id))) {
                 return id;
             }
         }
@@ -173,7 +163,7 @@ public final class HashKeyTable implements KeyTable {
         int run = index.matchingRun(batch, row, expectedId, limit);
         if (!freeIds.isEmpty()) {
             for (int ahead = 0; ahead < run; ahead++) {
-                if (newestMs[expectedId + ahead] == FREE) {
+                if (newest.isFree(expectedId + ahead)) {
                     return ahead;
                 }
             }
@@ -186,9 +176,8 @@ public final class HashKeyTable implements KeyTable {
         if (slide < oldestNewest) {
             return;
         }
-        long firstMs = BlockColumns.startMs(slide + 1);
         for (int row = from; row < from + count; row++) {
-            if (ids[row] != ABSENT && newestMs[ids[row]] < firstMs) {
+            if (ids[row] != ABSENT && !hasReadingPast(ids[row], slide)) {
                 ids[row] = ABSENT;
             }
         }
@@ -250,7 +239,7 @@ public final class HashKeyTable implements KeyTable {
     private int put(int id, ReadingBatch batch, int row, long floor) {
         index.put(id, batch, row);
         digest += digestOf(id);
-        newestMs[id] = FREE + 1;
+        newest.take(id);
         oldestNewest = Math.min(oldestNewest, floor + 1);
         return id;
     }
@@ -259,7 +248,7 @@ public final class HashKeyTable implements KeyTable {
         if (!freeIds.isEmpty()) {
             return freeIds.dequeueInt();
         }
-        if (idLimit == newestMs.length) {
+        if (idLimit == newest.capacity()) {
             resize(Math.min(MAX_IDS, Math.max(64, idLimit + idLimit / 4)));
         }
         return idLimit++;
@@ -273,14 +262,14 @@ public final class HashKeyTable implements KeyTable {
         long firstMs = BlockColumns.startMs(floor + 1);
         long oldestMs = Long.MAX_VALUE;
         for (int id = 0; id < idLimit; id++) {
-            if (newestMs[id] >= firstMs) {
-                oldestMs = Math.min(oldestMs, newestMs[id]);
-            } else if (newestMs[id] != FREE) {
+            if (hasReadingPast(id, floor)) {
+                oldestMs = Math.min(oldestMs, Math.max(firstMs, newest.atLeastMs(id)));
+            } else if (!newest.isFree(id)) {
                 free(id);
             }
         }
         oldestNewest = StreamSchema.slideOf(oldestMs);
-        if (idLimit > 0 && newestMs[idLimit - 1] == FREE) {
+        if (idLimit > 0 && newest.isFree(idLimit - 1)) {
             dropFreeTail();
         }
     }
@@ -289,18 +278,18 @@ public final class HashKeyTable implements KeyTable {
         digest -= digestOf(id);
         index.remove(id);
         index.dropTexts(id);
-        newestMs[id] = FREE;
+        newest.free(id);
         freeIds.enqueue(id);
         reuses++;
     }
 
     private void dropFreeTail() {
-        while (idLimit > 0 && newestMs[idLimit - 1] == FREE) {
+        while (idLimit > 0 && newest.isFree(idLimit - 1)) {
             idLimit--;
         }
         expectedId = 0;
         sweepHand = 0;
-        if (idLimit < newestMs.length / 2) {
+        if (idLimit < newest.capacity() / 2) {
             resize(idLimit);
         }
         reindex();
@@ -308,11 +297,11 @@ public final class HashKeyTable implements KeyTable {
 
     private void reindex() {
         index.clear((int)
-                Arrays.stream(newestMs, 0, idLimit).filter(ms -> ms != FREE).count());
+                IntStream.range(0, idLimit).filter(id -> !newest.isFree(id)).count());
         freeIds.clear();
         digest = 0;
         for (int id = 0; id < idLimit; id++) {
-            if (newestMs[id] == FREE) {
+            if (newest.isFree(id)) {
                 index.dropTexts(id);
                 freeIds.enqueue(id);
             } else {
@@ -346,89 +335,32 @@ public final class HashKeyTable implements KeyTable {
         return reuses;
     }
 
-    /** Whether this time and sequence come after all the key's readings, which proves that the identity is new. */
+    /**
+     * If this time and sequence come after all the key's readings, the identity is new. In a slide that is open and has no packed
+     * readings, it may miss that they do.
+     */
     public boolean isAfterNewest(int id, long timeMs, long sequence) {
-        return timeMs > newestMs[id] || (sequenced && timeMs == newestMs[id] && sequence > newestSequences[id]);
+        return newest.isAfterNewest(id, timeMs, sequence);
     }
 
     /** False of an id that has no key. */
     public boolean hasReadingPast(int id, long slide) {
-        return newestMs[id] >= BlockColumns.startMs(slide + 1);
+        return newest.hasReadingPast(id, slide);
     }
 
-    /** Must be told of every reading that is saved. */
+    /** Must be told of every reading that is saved by itself. */
     public void noteReading(int id, long timeMs, long sequence) {
-        if (isAfterNewest(id, timeMs, sequence)) {
-            setNewest(id, timeMs, sequence);
-        }
+        var _ = newest.note(id, timeMs, sequence);
     }
 
-    /**
-     * Notes rows from {@code from} on for as long as each is in the slide and after its known key's newest reading, and
-     * returns the first that is not.
-     */
-    int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids) {
-        long[] timesMs = batch.longs(batch.schema().timeColumn());
-        long startMs = BlockColumns.startMs(slide);
-        for (int row = from, end; row < to; row = end) {
-            // Looking far ahead would be wasted if the very next row stops it.
-            int most = Long.SIZE + 8 * (row - from);
-            end = sequenced || ids[row] == ABSENT ? row : SlideReadings.endOfRun(ids, row, to, most);
-            int reached;
-            if (end > row) {
-                reached =
-                        Kernels.best().raiseWhileWithin(timesMs, row, end, startMs, startMs + 999, newestMs, ids[row]);
-            } else {
-                end = Math.min(to, row + Long.SIZE);
-                reached = sequenced
-                        ? noteEach(batch, timesMs, row, end, startMs, ids)
-                        : raiseEach(timesMs, row, end, startMs, ids, newestMs);
-            }
-            if (reached < end) {
-                return reached;
-            }
-        }
-        return to;
-    }
-
-    /** With few steps a row, so that the processor gets far enough ahead for the cache misses to overlap. */
-    private static int raiseEach(long[] timesMs, int from, int to, long startMs, int[] ids, long[] newestMs) {
-        for (int row = from; row < to; row++) {
-            int id = ids[row];
-            long timeMs = timesMs[row];
-            if ((id | (timeMs - startMs) | (startMs + 999 - timeMs)) < 0 || timeMs <= newestMs[id]) {
-                return row;
-            }
-            newestMs[id] = timeMs;
-        }
-        return to;
-    }
-
-    private int noteEach(ReadingBatch batch, long[] timesMs, int from, int to, long startMs, int[] ids) {
-        for (int row = from; row < to; row++) {
-            int id = ids[row];
-            long timeMs = timesMs[row];
-            long sequence = batch.sequenceOf(row);
-            if (id == ABSENT || timeMs < startMs || timeMs >= startMs + 1000 || !isAfterNewest(id, timeMs, sequence)) {
-                return row;
-            }
-            setNewest(id, timeMs, sequence);
-        }
-        return to;
-    }
-
-    private void setNewest(int id, long timeMs, long sequence) {
-        newestMs[id] = timeMs;
-        if (sequenced) {
-            newestSequences[id] = sequence;
-        }
+    NewestTimes newest() {
+        return newest;
     }
 
     void write(ByteWriter out) {
         out.putVarint(idLimit).putVarint(sweepHand);
         index.write(out, idLimit);
-        PackedLongs.write(out, newestMs, 0, idLimit);
-        PackedLongs.write(out, newestSequences, 0, sequenced ? idLimit : 0);
+        newest.write(out, idLimit);
     }
 
     static HashKeyTable read(StreamSchema schema, long seed, ByteReader in) {
@@ -437,8 +369,7 @@ public final class HashKeyTable implements KeyTable {
         keys.sweepHand = in.getCount(keys.idLimit);
         keys.resize(keys.idLimit);
         keys.index.read(in, keys.idLimit);
-        PackedLongs.read(in, keys.newestMs, 0, keys.idLimit);
-        PackedLongs.read(in, keys.newestSequences, 0, keys.sequenced ? keys.idLimit : 0);
+        keys.newest.read(in, keys.idLimit);
         keys.reindex();
         return keys;
     }
@@ -447,7 +378,7 @@ public final class HashKeyTable implements KeyTable {
         for (int left = Math.min(idLimit, sweepIds); left > 0; left--) {
             int id = sweepHand;
             sweepHand = (id + 1) % idLimit;
-            if (StreamSchema.slideOf(newestMs[id]) <= floor) {
+            if (!hasReadingPast(id, floor)) {
                 digest -= digestOf(id);
                 index.remove(id);
                 reuses++;
@@ -459,7 +390,6 @@ public final class HashKeyTable implements KeyTable {
 
     private void resize(int ids) {
         index.resize(ids);
-        newestMs = Arrays.copyOf(newestMs, ids);
-        newestSequences = Arrays.copyOf(newestSequences, sequenced ? ids : 0);
+        newest.resize(ids);
     }
 }

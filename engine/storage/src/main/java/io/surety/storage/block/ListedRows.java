@@ -73,6 +73,10 @@ public final class ListedRows {
         return stamps[row] >>> MILLISECOND_BITS;
     }
 
+    void add(int keyId, ReadingBatch batch, long[][] itsColumns, int row) {
+        add(stampOf(keyId, layout.millisecondOf(batch, row)), itsColumns, row);
+    }
+
     void add(int stamp, long[][] from, int row) {
         if (size == stamps.length) {
             resize(Math.max(4, 2 * size));
@@ -84,11 +88,40 @@ public final class ListedRows {
         size++;
     }
 
-    /** Over the last of another's rows. */
-    void copyToEndOf(ListedRows other) {
-        System.arraycopy(stamps, 0, other.stamps, other.size - size, size);
+    /** Over another's rows from one on. */
+    void copyTo(ListedRows other, int at) {
+        System.arraycopy(stamps, 0, other.stamps, at, size);
         for (int position = 0; position < columns.length; position++) {
-            System.arraycopy(columns[position], 0, other.columns[position], other.size - size, size);
+            System.arraycopy(columns[position], 0, other.columns[position], at, size);
+        }
+    }
+
+    /** Adds the rows that are named in order[from, to). */
+    void copyTo(RowPlanes rows, int[] order, int from, int to) {
+        int at = rows.add(to - from) - from;
+        for (int i = from; i < to; i++) {
+            rows.stamps()[at + i] = stamps[order[i]];
+        }
+        for (int position = 0; position < columns.length; position++) {
+            for (int i = from; i < to; i++) {
+                rows.set(position, at + i, columns[position][order[i]]);
+            }
+        }
+    }
+
+    /** Over its first rows. */
+    void copyFrom(Block block) {
+        RowPlanes rows = new RowPlanes();
+        int at = 0;
+        for (Tiles tile = block.tiles(); tile.next(); at += rows.size()) {
+            rows.start(layout);
+            tile.copyTo(rows, layout);
+            System.arraycopy(rows.stamps(), 0, stamps, at, rows.size());
+            for (int position = 0; position < columns.length; position++) {
+                for (int row = 0; row < rows.size(); row++) {
+                    columns[position][at + row] = rows.get(position, row);
+                }
+            }
         }
     }
 

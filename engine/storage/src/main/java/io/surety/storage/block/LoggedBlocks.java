@@ -84,7 +84,7 @@ final class LoggedBlocks {
         }
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
         if (bytes == null) {
-            return new SlideReadings(layout, slide, new Spares(layout)).seal(buffers());
+            return Block.of(layout, slide, new ListedRows(layout), buffers());
         }
         block = new Block(layout, slide, bytes, buffers());
         cache(slide, block);

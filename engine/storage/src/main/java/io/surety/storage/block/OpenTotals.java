@@ -13,9 +13,12 @@ final class OpenTotals {
     /** The slides with enough loose readings for packing to pay. */
     final LongSortedSet packable = new LongAVLTreeSet();
 
+    /** The slides that would be much smaller if sealed. */
+    final LongSortedSet unsettled = new LongAVLTreeSet();
+
     long looseRows;
     long listedRows;
-    long placedBytes;
+    long denseBytes;
     long packableRows;
     long tightlyPackableRows;
     long packedBytes;
@@ -49,11 +52,14 @@ final class OpenTotals {
     private void count(SlideReadings readings, long sign) {
         looseRows += sign * readings.looseRows();
         listedRows += sign * readings.listedRows();
-        placedBytes += sign * readings.placedBytes();
+        denseBytes += sign * readings.denseBytes();
         packableRows += sign * readings.packableRows(false);
         tightlyPackableRows += sign * readings.packableRows(true);
         packedBytes += sign * readings.packedBytes();
         pageBytes += sign * readings.packed().pageBytes();
+        if (readings.wantsSettling()) {
+            var _ = sign > 0 ? unsettled.add(readings.slide()) : unsettled.remove(readings.slide());
+        }
         if (readings.packableRows(false) > 0) {
             var _ = sign > 0 ? packable.add(readings.slide()) : packable.remove(readings.slide());
         }

@@ -119,17 +119,17 @@ final class PackedRows {
         }
     }
 
-    /** Into the first {@link #rows} rows, given all the pages that have spilled. */
-    void decode(BlockColumns layout, List<Page> spilled, int[] stamps, long[][] columns) {
-        int at = 0;
+    /** Into the rows from one on, given all the pages that have spilled. */
+    void decode(BlockColumns layout, List<Page> spilled, int[] stamps, long[][] columns, int from) {
+        int at = from;
         for (Iterable<Page> part : List.of(spilled, pages)) {
             for (Page page : part) {
                 page.decode(layout, stamps, columns, at);
                 at += page.rows;
             }
         }
-        if (at != rows) {
-            throw new IllegalStateException((rows - at) + " of a slide's readings are still on disk");
+        if (at != from + rows) {
+            throw new IllegalStateException((from + rows - at) + " of a slide's readings are still on disk");
         }
     }
 

@@ -1,28 +1,28 @@
 package io.surety.storage.block;
 
-import io.surety.kernels.Kernels;
 import io.surety.kernels.Marks;
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open slide's readings, searchable by identity. A reading is placed at its key's id, or else listed: if that place is
- * taken, or the slide is too sparse for another tile. Both kinds are loose until they are packed. Which kind a reading is
- * depends on the log alone.
+ * An open slide's readings, searchable by identity. They are listed until there are enough to be dense. Both kinds are loose until
+ * they are packed. Which kind a reading is depends on the log alone.
  */
 public final class SlideReadings {
-    /** It may have a tile for so many loose readings, so its memory stays in proportion to them. */
-    private static final int ROWS_A_TILE = 384;
+    /** With so many readings for each stripe of the key ids, dense ones are charged less than listed ones. */
+    private static final int DENSE_ROWS_A_STRIPE = 96;
 
-    /** Fewer consecutive ids are quicker one by one. */
-    private static final int SHORTEST_RUN = 32;
+    private static final int FEWEST_DENSE_ROWS = 384;
 
     private static final int FEWEST_TO_PACK = 32;
     private static final int FEWEST_THAT_SAVE = 4;
@@ -32,8 +32,12 @@ public final class SlideReadings {
     private final long slide;
     private final Spares spares;
     private final PackedRows packed;
-    private PlacedRows placed;
     private ListedRows listed;
+
+    /** If there are any, none is listed. */
+    private @Nullable DenseRows dense;
+
+    private @Nullable OldTiles old;
     private int expectedRows;
 
     /** What it was last sealed into, if it has not changed since. */
@@ -51,14 +55,14 @@ public final class SlideReadings {
         this.layout = layout;
         this.slide = slide;
         this.spares = spares;
-        placed = spares.nonePlaced;
         listed = spares.noneListed;
     }
 
     /** Its readings, with nulls in the columns that have been appended. Nothing may use this one afterwards. */
     SlideReadings widened(BlockColumns wider, Spares ofWider) {
         SlideReadings heir = new SlideReadings(wider, slide, ofWider, packed);
-        heir.placed = placed.tiles() == 0 ? heir.placed : placed.widened(wider, ofWider);
+        heir.old = old == null ? null : old.widened(wider);
+        heir.dense = dense == null ? null : dense.widened(wider, ofWider);
         heir.listed = listed.size() == 0 ? heir.listed : listed.widened(wider);
         return heir;
     }
@@ -69,24 +73,26 @@ public final class SlideReadings {
 
     /** A bit for each key id that has a reading here, even on disk. All ids are below the limit. */
     public long[] keyBits(int idLimit) {
-        long[] bits = new long[Marks.wordsOf(idLimit)];
-        placed.markKeysIn(bits);
+        long[] bits = Arrays.copyOf(dense == null ? LongArrays.EMPTY_ARRAY : dense.keyBits(), Marks.wordsOf(idLimit));
+        if (old != null) {
+            old.markKeysIn(bits);
+        }
         listed.markKeysIn(bits);
         packed.markKeysIn(bits);
         return bits;
     }
 
     public int looseRows() {
-        return placed.size() + listed.size();
+        return listed.size() + (dense == null ? 0 : dense.size()) + (old == null ? 0 : old.size());
     }
 
     public int listedRows() {
         return listed.size();
     }
 
-    /** The heap that its tiles take, which is the same at every replica. */
-    public long placedBytes() {
-        return placed.heapBytes();
+    /** The heap that is charged for its loose readings that are not listed. It is the same at every replica. */
+    public long denseBytes() {
+        return dense != null ? dense.chargedBytes() : old == null ? 0 : old.heapBytes();
     }
 
     long slide() {
@@ -125,134 +131,143 @@ public final class SlideReadings {
     long heapBytes() {
         return OBJECT_BYTES
                 + packed.heapBytes()
-                + placed.heapBytes()
+                + (dense == null ? denseBytes() : dense.heapBytes())
                 + listed.heapBytes()
                 + (sealed == null ? 0 : HeapSize.of(sealed.bytes()));
     }
 
     /**
-     * Lets it open tiles as if it had so many readings already, unless it has been packed. Rows that come in no order would
-     * otherwise be listed until it had. A snapshot does not keep this, so it must be said again for each batch.
+     * Lets it be dense as if it had so many readings already, unless it has been packed. A snapshot does not keep this, so it must
+     * be said again for each batch.
      */
     public void expect(int rows) {
         expectedRows = packed.rows() == 0 ? rows : 0;
     }
 
-    /** Adds a row of this slide whose identity is new. */
+    /** Adds a row of this slide whose identity is new, and which the key table has been told of. */
     public void add(int keyId, ReadingBatch batch, int row) {
         changing();
-        placeOrList(keyId, layout.arraysOf(batch), row, looseRows() + 1);
+        long[][] columns = layout.arraysOf(batch);
+        if (dense == null && Math.max(listed.size() + 1, expectedRows) >= fewestDense()) {
+            becomeDense();
+        }
+        if (dense != null) {
+            dense.cover(spares.idLimit());
+            dense.add(keyId, columns, row);
+        } else {
+            list(keyId, batch, columns, row, looseRows() + 1);
+        }
     }
 
-    /** Adds rows of [from, to) for as long as they are in this slide and plainly new, and returns the first that it left. */
+    /**
+     * Right after {@link #add}, adds rows of [from, to) for as long as they are in this slide and plainly new, and returns the first
+     * that it left. Unless it has old tiles, each is charged no more than a listed one.
+     */
     public int addWhileNew(ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
         if (from >= to) {
             return from;
         }
-        int end = keys.noteWhileNewest(batch, from, to, slide, keyIds);
-        if (end > from) {
-            addAll(batch, from, end, keyIds);
+        changing();
+        if (dense != null) {
+            return dense.addWhileNew(batch, from, to, keyIds, keys.newest(), packed.rows() == 0);
         }
-        return end == to || packed.rows() > 0 || placed.size() == 0 ? end : addOvertaken(batch, end, to, keyIds, keys);
+        if (packed.rows() > 0) {
+            keys.newest().catchUp();
+        }
+        int most = Math.clamp((long) from + fewestDense() - 1 - listed.size(), from, to);
+        int end = keys.newest().noteWhileNewest(batch, from, most, slide, keyIds);
+        long[][] columns = layout.arraysOf(batch);
+        for (int row = from, looseAfter = looseRows() + end - from; row < end; row++) {
+            list(keyIds[row], batch, columns, row, looseAfter);
+        }
+        return packed.rows() > 0 || old == null ? end : placeOvertaken(old, batch, end, to, keyIds, keys);
     }
 
     /** A row that a later second has overtaken is new if its key has no reading here. */
-    private int addOvertaken(ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
-        long[] timesMs = batch.longs(layout.timeColumn());
-        long startMs = BlockColumns.startMs(slide);
+    private int placeOvertaken(OldTiles tiles, ReadingBatch batch, int from, int to, int[] keyIds, HashKeyTable keys) {
+        long[][] columns = layout.arraysOf(batch);
         int end = from;
-        for (;
-                end < to
-                        && keyIds[end] != HashKeyTable.ABSENT
-                        && timesMs[end] >= startMs
-                        && timesMs[end] < startMs + 1000;
-                end++) {
-            int id = keyIds[end];
-            OpenTile tile = placed.tile(id >>> BlockFormat.KEY_BITS);
-            if (tile == null
-                    || !keys.hasReadingPast(id, slide)
-                    || listed.mayHoldKey(id)
-                    || !tile.claim(id & (Tiles.KEYS - 1))) {
-                break;
-            }
-        }
-        if (end > from) {
-            changing();
-            placed.put(keyIds, layout.arraysOf(batch), from, end, startMs);
+        while (end < to
+                && keyIds[end] != HashKeyTable.ABSENT
+                && StreamSchema.slideOf(columns[layout.timePosition()][end]) == slide
+                && keys.hasReadingPast(keyIds[end], slide)
+                && !listed.mayHoldKey(keyIds[end])
+                && tiles.place(keyIds[end], columns, end, BlockColumns.startMs(slide), 0)) {
+            end++;
         }
         return end;
     }
 
-    /** Like {@link #add}, for rows [from, to). */
-    public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
-        changing();
-        long[][] columns = layout.arraysOf(batch);
-        int looseAfter = looseRows() + to - from;
-        for (int row = from, end; row < to; row = end) {
-            int id = keyIds[row];
-            end = endOfRun(keyIds, row, to, Tiles.KEYS - id % Tiles.KEYS);
-            OpenTile tile = end == row ? null : tileFor(id, looseAfter);
-            if (tile == null || !placed.putRun(tile, id, columns, row, end, BlockColumns.startMs(slide))) {
-                end = Math.min(to, row + Long.SIZE);
-                addScattered(keyIds, columns, row, end, looseAfter);
-            }
-        }
+    private int fewestDense() {
+        return spares.manner == BlockStore.Manner.DENSE
+                ? FEWEST_DENSE_ROWS + DENSE_ROWS_A_STRIPE * (spares.idLimit() / StripeOrder.KEYS)
+                : Integer.MAX_VALUE;
     }
 
-    /** Each step is a short loop, so that the rows' cache misses overlap. */
-    private void addScattered(int[] keyIds, long[][] columns, int from, int to, int looseAfter) {
-        for (int row = from, end; row < to; row = end + 1) {
-            end = placed.claimWhileFree(keyIds, row, to);
-            if (end > row) {
-                placed.put(keyIds, columns, row, end, BlockColumns.startMs(slide));
-            }
-            if (end < to) {
-                placeOrList(keyIds[end], columns, end, looseAfter);
-            }
-        }
+    private void becomeDense() {
+        dense = new DenseRows(layout, slide, spares, Block.of(layout, slide, listed, spares.buffers()));
+        listed = spares.noneListed;
     }
 
-    /** The end of up to so many consecutive ids from a row on, or that row if few seem to follow. */
-    static int endOfRun(int[] ids, int from, int to, int most) {
-        int probe = Math.min(to - from, SHORTEST_RUN) - 1;
-        return probe > 0 && ids[from + probe] - ids[from] == probe
-                ? Kernels.best().endOfConsecutive(ids, from, Math.min(to, from + most))
-                : from;
-    }
-
-    private void placeOrList(int keyId, long[][] columns, int row, int looseAfter) {
-        OpenTile tile = tileFor(keyId, looseAfter);
-        if (tile != null && tile.claim(keyId % Tiles.KEYS)) {
-            placed.put(tile, keyId % Tiles.KEYS, columns, row, BlockColumns.startMs(slide));
-            return;
+    private void list(int keyId, ReadingBatch batch, long[][] columns, int row, int looseAfter) {
+        if (spares.manner == BlockStore.Manner.OLD_TILES) {
+            OldTiles tiles = old == null ? new OldTiles(layout) : old;
+            if (tiles.place(keyId, columns, row, BlockColumns.startMs(slide), Math.max(looseAfter, expectedRows))) {
+                old = tiles;
+                return;
+            }
         }
         if (listed.size() == 0) {
             listed = new ListedRows(layout);
         }
-        listed.add(
-                ListedRows.stampOf(keyId, columns[layout.timePosition()][row] - BlockColumns.startMs(slide)),
-                columns,
-                row);
+        listed.add(keyId, batch, columns, row);
     }
 
-    private @Nullable OpenTile tileFor(int keyId, int looseAfter) {
-        int number = keyId >>> BlockFormat.KEY_BITS;
-        OpenTile tile = placed.tile(number);
-        // The number counts too, for the table of tiles.
-        if (tile != null
-                || !spares.placing
-                || Math.max(looseAfter, expectedRows) < (placed.tiles() + 1) * ROWS_A_TILE + number) {
-            return tile;
+    /** The store has taken to dense slides, or left them. */
+    void followManner() {
+        changing();
+        listed = looseRows() == 0 ? spares.noneListed : loose(0);
+        old = null;
+        dense = null;
+        if (listed.size() >= fewestDense()) {
+            becomeDense();
+            settle();
         }
-        if (placed.tiles() == 0) {
-            placed = new PlacedRows(layout, spares);
+    }
+
+    /** The loose readings, and then some rows to be filled in. */
+    private ListedRows loose(int moreRows) {
+        if (dense == null && old == null && moreRows == 0) {
+            return listed;
         }
-        return placed.open(number);
+        ListedRows rows = ListedRows.ofSize(layout, looseRows() + moreRows);
+        if (dense != null) {
+            rows.copyFrom(dense.seal());
+        } else if (old != null) {
+            old.copyTo(rows);
+        }
+        listed.copyTo(rows, looseRows() - listed.size());
+        return rows;
+    }
+
+    boolean wantsSettling() {
+        return dense != null && dense.wantsSettling();
+    }
+
+    /** Seals its dense readings, and is charged for them as a block from now on. */
+    void settle() {
+        if (dense != null) {
+            changing();
+            dense.settle();
+        }
     }
 
     /** DUPLICATE or CONFLICT if the readings that are not packed hold the identity of a row, otherwise null. */
     public @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
-        Verdict verdict = placed.compare(keyId, batch, row);
+        if (dense != null) {
+            return dense.compare(keyId, batch, row);
+        }
+        Verdict verdict = old == null ? null : old.compare(keyId, batch, row);
         return verdict != null ? verdict : listed.compare(keyId, batch, row);
     }
 
@@ -272,14 +287,10 @@ public final class SlideReadings {
         if (packableRows(tight) == 0) {
             return false;
         }
-        ListedRows loose = listed;
-        if (placed.size() > 0) {
-            loose = ListedRows.ofSize(layout, looseRows());
-            placed.copyTo(loose);
-            listed.copyToEndOf(loose);
-        }
+        ListedRows loose = loose(0);
         packedToChange().addAll(layout, loose.stamps(), loose.columns(), loose.size(), mayListKeys);
-        placed = spares.nonePlaced;
+        dense = null;
+        old = null;
         listed = spares.noneListed;
         return true;
     }
@@ -311,30 +322,36 @@ public final class SlideReadings {
 
     Block seal(List<PackedRows.Page> spilled, Buffers buffers) {
         if (packed.rows() > 0) {
-            ListedRows others = ListedRows.ofSize(layout, packed.rows() + listed.size());
-            packed.decode(layout, spilled, others.stamps(), others.columns());
-            listed.copyToEndOf(others);
-            return sealWith(others, buffers);
+            ListedRows all = loose(packed.rows());
+            packed.decode(layout, spilled, all.stamps(), all.columns(), looseRows());
+            return Block.of(layout, slide, all, buffers);
+        }
+        if (dense != null) {
+            return dense.seal();
         }
         if (sealed == null) {
-            sealed = sealWith(listed, buffers);
+            sealed = Block.of(layout, slide, loose(0), buffers);
         }
         return sealed;
     }
 
-    private Block sealWith(ListedRows others, Buffers buffers) {
-        return new Block(layout, slide, Sealer.seal(layout, placed, others, buffers), buffers);
-    }
-
-    /** Hands the tiles on to a later slide. Nothing may use this one afterwards. */
-    void retire() {
-        spares.takeOver(placed);
+    /** Leaves the key table with no need of it. */
+    void discard() {
+        if (dense != null) {
+            dense.catchUp();
+        }
     }
 
     void write(ByteWriter out) {
         listed.write(out);
         packed.write(out);
-        placed.write(out);
+        if (dense != null) {
+            dense.write(out.putBoolean(true));
+        } else if (old != null) {
+            old.write(out);
+        } else {
+            out.putByte(0);
+        }
     }
 
     static SlideReadings read(BlockColumns layout, long slide, Spares spares, ByteReader in, BlockStore.Kinds kinds) {
@@ -344,8 +361,10 @@ public final class SlideReadings {
         if (kinds != BlockStore.Kinds.LISTED) {
             readings.packed.restore(in);
         }
-        if (kinds == BlockStore.Kinds.ALL) {
-            readings.placed = PlacedRows.read(layout, in, spares);
+        if (spares.manner == BlockStore.Manner.DENSE) {
+            readings.dense = in.getBoolean() ? DenseRows.read(layout, slide, spares, in) : null;
+        } else if (kinds == BlockStore.Kinds.ALL) {
+            readings.old = OldTiles.read(layout, in);
         }
         return readings;
     }

@@ -41,7 +41,7 @@ final class SortedBlocks {
                 rows.stamps()[from + i] = ListedRows.stampOf((int) ids[i], milliseconds[i]);
             }
         }
-        return Sealer.seal(layout, new Spares(layout).nonePlaced, rows, buffers);
+        return Sealer.seal(layout, rows, buffers);
     }
 
     private static void readChunk(ByteReader in, long[] into, int at, int count) {

@@ -65,10 +65,6 @@ public final class TileColumn {
         writePlain(out, keptInts, others);
     }
 
-    static void writeZeros(ByteWriter out) {
-        out.putByte(0).putSigned(0);
-    }
-
     /** Whether the column that was written from some place on has only zeros. */
     static boolean isZeros(ByteWriter out, int start) {
         return out.reserve(0)[start] == 0 && out.reserve(0)[start + 1] == 0;
@@ -78,6 +74,7 @@ public final class TileColumn {
         int kind = in.getByte();
         if (kind == ZEROS) {
             int others = readMarks(in, count);
+            fit(count);
             readPlain(in, in.getByte(), kept, others);
             Kernels.best().expand(kept, marks, 0, into, count);
         } else {
@@ -91,6 +88,27 @@ public final class TileColumn {
         int width = kind == ZEROS ? in.getByte() : kind;
         var _ = in.getSigned();
         in.skip(BitLoops.packedBytes(others, width));
+    }
+
+    /** One of a column's values, with no other decoded. */
+    long get(ByteReader in, int count, int row) {
+        int width = in.getByte();
+        int index = row;
+        int others = count;
+        if (width == ZEROS) {
+            others = readMarks(in, count);
+            if ((marks[row >>> 6] & 1L << row) == 0) {
+                return 0;
+            }
+            index = Marks.countBefore(marks, row);
+            width = in.getByte();
+        }
+        if (!BitLoops.isWidth(width)) {
+            throw new MalformedBytesException("a column has a width of " + width);
+        }
+        long base = in.getSigned();
+        int at = in.skip(BitLoops.packedBytes(others, width));
+        return width == 0 ? base : base + BitLoops.packedAt(in.array(), at, width, index);
     }
 
     private boolean mayHaveZeros() {
@@ -120,7 +138,7 @@ public final class TileColumn {
     }
 
     private int readMarks(ByteReader in, int count) {
-        fit(count);
+        marks = LongArrays.grow(marks, Marks.wordsOf(count), 0);
         return readMarks(in, count, marks);
     }
 

@@ -4,8 +4,9 @@ import io.surety.kernels.IntKernels;
 import io.surety.kernels.Marks;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
-import io.surety.protocol.bytes.BitPacking;
+import io.surety.protocol.bytes.BitLoops;
 import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -49,13 +50,14 @@ public final class Tiles {
     private boolean idsDecoded;
 
     private int[] keyIds = IntArrays.EMPTY_ARRAY;
-    private long[] extraKeys = LongArrays.EMPTY_ARRAY;
+    private int[] places = IntArrays.EMPTY_ARRAY;
     private final NarrowColumn narrow = new NarrowColumn();
     private int narrowed = NONE;
     private boolean fits;
     private int index;
     private int firsts;
     private int size;
+    private int extrasStart;
     private int columnsStart;
 
     Tiles(
@@ -114,8 +116,8 @@ public final class Tiles {
             keyIds = IntArrays.grow(keyIds, size + IntKernels.SPARE, 0);
             int firstId = number() * KEYS;
             var _ = IntKernels.best().compress(PLACES, KEYS, present, firstId, keyIds, 0);
-            for (int row = firsts; row < size; row++) {
-                keyIds[row] = firstId + (int) extraKeys[row - firsts];
+            if (size > firsts) {
+                System.arraycopy(placesAt(extrasStart, size - firsts, firstId), 0, keyIds, firsts, size - firsts);
             }
             idsDecoded = true;
         }
@@ -124,10 +126,7 @@ public final class Tiles {
 
     /** Each row's value in a column that is not a key, by its index in the schema. */
     public long[] values(int column) {
-        if (column < layout.required()) {
-            return columnAt(layout.positionOf(column));
-        }
-        int position = layout.count() + column - layout.required();
+        int position = positionOf(column);
         if (position >= columns.length) {
             columns = Arrays.copyOf(columns, position + 1);
             Arrays.fill(columns, decoded.length, columns.length, LongArrays.EMPTY_ARRAY);
@@ -148,28 +147,41 @@ public final class Tiles {
         return fits ? narrow : null;
     }
 
-    /** DUPLICATE or CONFLICT if one of these tiles holds the identity of a row, otherwise null. Moves the cursor. */
+    void copyTo(RowPlanes rows, BlockColumns known) {
+        long[][] all = new long[known.count()][];
+        for (int position = 0; position < known.stored().length; position++) {
+            all[position] = values(known.stored()[position]);
+        }
+        all[known.timePosition()] = columnAt(layout.timePosition());
+        rows.addAll(keyIds(), all, 0, size, BlockColumns.startMs(slide));
+    }
+
+    void copyBytes(ByteWriter out) {
+        int start = directory.startAt(index);
+        out.putRaw(bytes, start - offset, directory.startAt(index + 1) - start);
+    }
+
+    /**
+     * DUPLICATE or CONFLICT if one of these tiles holds the identity of a row, otherwise null. Moves the cursor. Resent rows may each
+     * be in another tile, so it decodes single values.
+     */
     @Nullable
     Verdict compare(BlockColumns known, int keyId, ReadingBatch batch, int row) {
         int word = keyId % KEYS / Long.SIZE;
         if (!seek(keyId / KEYS) || number() != keyId / KEYS || (present[word] & 1L << keyId) == 0) {
             return null;
         }
-        int saved = Marks.countBefore(present, keyId % KEYS);
-        if (compareMoments(saved, batch, row) != 0) {
-            saved = findExtra(keyId % KEYS, batch, row);
-        }
-        if (saved < 0) {
-            return null;
-        }
-        int found = saved;
-        return known.compareValues(position -> values(known.stored()[position])[found], batch, row);
+        int first = Marks.countBefore(present, keyId % KEYS);
+        int saved = compareMoments(first, batch, row) == 0 ? first : findExtra(keyId % KEYS, batch, row);
+        return saved < 0
+                ? null
+                : known.compareValues(position -> valueAt(positionOf(known.stored()[position]), saved), batch, row);
     }
 
     private int findExtra(int key, ReadingBatch batch, int row) {
         for (int low = firsts, high = size; low < high; ) {
             int middle = (low + high) >>> 1;
-            int byKey = Long.compare(extraKeys[middle - firsts], key);
+            int byKey = (int) BitLoops.packedAt(bytes, extrasStart, BlockFormat.KEY_BITS, middle - firsts) - key;
             int order = byKey != 0 ? byKey : compareMoments(middle, batch, row);
             if (order == 0) {
                 return middle;
@@ -183,10 +195,20 @@ public final class Tiles {
     }
 
     private int compareMoments(int saved, ReadingBatch batch, int row) {
-        int byTime = Long.compare(columnAt(layout.timePosition())[saved], batch.longs(layout.timeColumn())[row]);
+        int byTime = Long.compare(valueAt(layout.timePosition(), saved), layout.millisecondOf(batch, row));
         return byTime != 0 || !layout.sequenced()
                 ? byTime
-                : Long.compare(columnAt(layout.valueCount())[saved], batch.sequenceOf(row));
+                : Long.compare(valueAt(layout.valueCount(), saved), batch.sequenceOf(row));
+    }
+
+    /** The time comes as a millisecond. */
+    private long valueAt(int position, int row) {
+        ByteReader in = readerAt(position);
+        return has(position, in) ? codec.get(in, size, row) : 0;
+    }
+
+    private int positionOf(int column) {
+        return column < layout.required() ? layout.positionOf(column) : layout.count() + column - layout.required();
     }
 
     private boolean moveTo(int target) {
@@ -203,7 +225,7 @@ public final class Tiles {
         int extras = in.getCount(in.remaining());
         size = firsts + extras;
         readPresent(in);
-        readKeys(in, extras);
+        extrasStart = in.skip(BitLoops.packedBytes(extras, BlockFormat.KEY_BITS));
         columnsStart = in.skip(0);
         return true;
     }
@@ -211,9 +233,9 @@ public final class Tiles {
     private void readPresent(ByteReader in) {
         if (firsts <= BlockFormat.MOST_LISTED_FIRSTS) {
             Arrays.fill(present, 0);
-            readKeys(in, firsts);
+            int[] listed = placesAt(in.skip(BitLoops.packedBytes(firsts, BlockFormat.KEY_BITS)), firsts, 0);
             for (int row = 0; row < firsts; row++) {
-                present[(int) extraKeys[row] / Long.SIZE] |= 1L << extraKeys[row];
+                present[listed[row] / Long.SIZE] |= 1L << listed[row];
             }
         } else {
             for (int word = 0; word < WORDS; word++) {
@@ -222,9 +244,10 @@ public final class Tiles {
         }
     }
 
-    private void readKeys(ByteReader in, int count) {
-        extraKeys = LongArrays.grow(extraKeys, count, 0);
-        BitPacking.unpack(in, extraKeys, 0, count, 0, BlockFormat.KEY_BITS);
+    private int[] placesAt(int at, int count, int plus) {
+        places = IntArrays.grow(places, count + IntKernels.SPARE, 0);
+        IntKernels.best().unpack(bytes, at, plus, BlockFormat.KEY_BITS, places, count);
+        return places;
     }
 
     private long[] columnAt(int position) {

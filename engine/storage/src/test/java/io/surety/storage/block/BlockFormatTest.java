@@ -63,7 +63,7 @@ class BlockFormatTest {
     }
 
     @Test
-    void theBytesDependOnNeitherOrderNorPackingNorRestartsNorReusedTiles() {
+    void theBytesDependOnNeitherOrderNorPackingNorRestartsNorReusedChunks() {
         forRandomSlides((random, batch) -> {
             byte[] expected = Block.of(SLIDE, batch, idsOf(batch)).bytes();
             ReadingBatch shuffled = batch.select(
@@ -99,7 +99,7 @@ class BlockFormatTest {
 
     @Test
     void anOpenSlideTakesHeapInProportionToItsReadings() {
-        assertThat(bytesAReading(100_000, 1)).isLessThan(5);
+        assertThat(bytesAReading(100_000, 1)).isLessThan(9);
         for (int stride : new int[] {2, 3, 10, 1024, 10_000}) {
             assertThat(bytesAReading(399, stride)).isLessThan(40);
             assertThat(bytesAReading(Math.min(100_000, 3_999_999 / stride), stride))
@@ -107,15 +107,16 @@ class BlockFormatTest {
         }
     }
 
-    private static double bytesAReading(int rows, int idStride) {
+    private double bytesAReading(int rows, int idStride) {
         ReadingBatch batch = new ReadingBatch(SampleReadings.schema(1, false), rows);
         batch.resize(rows);
         Arrays.fill(batch.longs(0), BlockColumns.startMs(SLIDE));
         Arrays.setAll(batch.longs(1), row -> (long) row * idStride);
         Arrays.fill(batch.longs(2), 5);
         BlockColumns layout = BlockColumns.of(batch.schema());
-        SlideReadings readings = new SlideReadings(layout, SLIDE, new Spares(layout));
-        readings.addAll(batch, 0, rows, idsOf(batch));
+        SlideReadings readings =
+                new SlideReadings(layout, SLIDE, new Spares(layout, () -> buffers, () -> rows * idStride));
+        add(readings, batch, 0, rows);
         return (double) readings.heapBytes() / rows;
     }
 
@@ -132,19 +133,21 @@ class BlockFormatTest {
         }
     }
 
-    /** Adds the first rows in pieces to tiles that have been used, between previews, packings and snapshots. */
+    /** Adds the first rows in pieces to chunks that have been used, between previews, packings, snapshots and upgrades. */
     private SlideReadings addRoughly(Random random, ReadingBatch batch, int rows) {
         BlockColumns layout = BlockColumns.of(batch.schema());
-        Spares spares = new Spares(layout);
+        int idLimit = random.nextInt(20_000);
+        Spares spares = new Spares(layout, () -> buffers, () -> idLimit);
         SlideReadings earlier = new SlideReadings(layout, SLIDE, spares);
         ReadingBatch others = SampleReadings.of(random, batch.schema(), 1 + rows);
-        earlier.addAll(others, 0, others.size(), idsOf(others));
-        earlier.retire();
+        add(earlier, others, 0, others.size());
+        earlier.settle();
+        spares.manner = random.nextInt(3) == 0 ? BlockStore.Manner.OLD_TILES : BlockStore.Manner.DENSE;
 
         SlideReadings readings = new SlideReadings(layout, SLIDE, spares);
         for (int from = 0, to; from < rows; from = to) {
             to = Math.min(rows, from + 1 + random.nextInt(1 + rows / 2));
-            readings.addAll(batch, from, to, idsOf(batch));
+            add(readings, batch, from, to);
             switch (random.nextInt(6)) {
                 case 0 -> readings.pack(true, true);
                 case 1 -> assertThat(readings.seal(buffers).size()).isEqualTo(to);
@@ -154,6 +157,10 @@ class BlockFormatTest {
                     readings = SlideReadings.read(
                             layout, SLIDE, spares, new ByteReader(out.toBytes()), BlockStore.Kinds.ALL);
                 }
+                case 3 -> {
+                    spares.manner = BlockStore.Manner.DENSE;
+                    readings.followManner();
+                }
                 default -> {}
             }
         }
@@ -162,6 +169,10 @@ class BlockFormatTest {
                 .isEqualTo(
                         Arrays.stream(idsOf(batch), 0, rows).sorted().distinct().toArray());
         return readings;
+    }
+
+    private static void add(SlideReadings readings, ReadingBatch batch, int from, int to) {
+        IntStream.range(from, to).forEach(row -> readings.add((int) batch.longs(1)[row], batch, row));
     }
 
     private static int[] idsOf(ReadingBatch batch) {

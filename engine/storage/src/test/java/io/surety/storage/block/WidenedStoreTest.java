@@ -55,10 +55,10 @@ class WidenedStoreTest {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         for (int step = 0; step < 8; step++) {
             store.widen(MORE.subList(0, step / 2));
-            long placedBytes = store.placedBytes();
+            long denseBytes = store.denseBytes();
             if (random.nextBoolean()) {
                 restart();
-                assertThat(store.placedBytes()).isEqualTo(placedBytes);
+                assertThat(store.denseBytes()).isEqualTo(denseBytes);
             }
             add(random);
             if (random.nextInt(4) == 0) {
