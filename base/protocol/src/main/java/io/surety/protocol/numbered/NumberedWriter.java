@@ -51,7 +51,7 @@ public final class NumberedWriter {
         strangers = new ReadingBatch(schema, 0);
     }
 
-    /** @param ids each row's, or NO_ID. Only those rows need their keys. */
+    /** Takes each row's id, or NO_ID. Only the strangers need their keys. */
     public Written write(ReadingBatch batch, int[] ids, long proof) {
         int rows = batch.size();
         long[] timesMs = batch.longs(timeColumn);
