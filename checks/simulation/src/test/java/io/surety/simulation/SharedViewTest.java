@@ -145,9 +145,14 @@ class SharedViewTest {
         start(20_000, 7);
         Follower first = new Follower(null, ALL, 1, false, "0");
         homes.run(2);
-        long ofOne = chargedBytes();
+        long ofOnePartition = chargedBytes();
         List<Follower> followers = new ArrayList<>(List.of(first));
-        for (int home = 1; home < 1_024; home++) {
+        // Between them, these need every partition's view.
+        IntStream.range(1, 32).forEach(home -> followers.add(new Follower(null, ALL, 1, false, "" + home)));
+        homes.run(2);
+        long ofOne = chargedBytes();
+        assertThat(ofOnePartition).isLessThan(ofOne * 2 / 3);
+        for (int home = 32; home < 1_024; home++) {
             // As after a failover, many go on from a little way back.
             followers.add(
                     new Follower(home % 2 == 0 ? null : Long.valueOf(homes.now() - 6), CHANGES, 1, false, "" + home));

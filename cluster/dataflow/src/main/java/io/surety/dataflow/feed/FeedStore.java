@@ -147,6 +147,11 @@ public final class FeedStore {
                 feed -> feed.read(request.after(), request.through()));
     }
 
+    /** Runs a step of a reader of old results, on a feed's loop. */
+    public <T> CompletableFuture<T> inHistoryOf(FeedId id, Function<Feed, CompletableFuture<T>> step) {
+        return onFeed(id, Feed::history, step);
+    }
+
     /** There can be a thousand readers of old results, and live ones must not queue behind them. */
     public boolean isHistory(FeedId feed, long after) {
         Mark mark = directory.mark(feed);

@@ -1,6 +1,7 @@
 package io.surety.cluster.past;
 
 import io.surety.cluster.services.NodeServices;
+import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
 import io.surety.ingest.past.PageRows;
 import io.surety.ingest.past.Place;
@@ -12,11 +13,12 @@ import io.surety.platform.Platform;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
+import java.util.function.Supplier;
 
 /** A replica's side of a read. Used on the replica's loop. */
 public final class PastPages {
     /** A page holds its worker, disk reads included, for about this long. */
-    private static final long PAGE_MS = 3;
+    static final long PAGE_MS = 3;
 
     private PastPages() {}
 
@@ -41,20 +43,22 @@ public final class PastPages {
         PageRows rows = new PageRows(schemaFor(partition, wanted), () -> clock.monotonicMs() >= endMs);
         Place[] next = {request.place()};
         byte[][] encoded = new byte[1][0];
+        Runnable fill = () -> {
+            next[0] = contained(platform, request.blocks(), () -> partition.readBack(wanted, request.place(), rows));
+            encoded[0] = rows.batch().encode();
+        };
+        long restMs = services.pace().restAfterReading(platform.cpu().timeNanos(fill, true) / 1e6, request.brief());
+        return new PastCalls.Page(floor, next[0], encoded[0], restMs);
+    }
+
+    /** A read changes nothing, so a defect in one need not halt the node. */
+    static <T> T contained(Platform platform, FeedId feed, Supplier<T> read) {
         try {
-            long nanos = platform.cpu()
-                    .timeNanos(
-                            () -> {
-                                next[0] = partition.readBack(wanted, request.place(), rows);
-                                encoded[0] = rows.batch().encode();
-                            },
-                            true);
-            return new PastCalls.Page(
-                    floor, next[0], encoded[0], services.pace().restAfterReading(nanos / 1e6, request.brief()));
+            return read.get();
         } catch (SuretyException | MissingSlidesException expected) {
             throw expected;
         } catch (RuntimeException defect) {
-            throw Defects.contain(platform, "a read of " + request.blocks(), defect);
+            throw Defects.contain(platform, "a read of " + feed, defect);
         }
     }
 

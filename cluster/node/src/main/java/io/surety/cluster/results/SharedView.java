@@ -50,7 +50,8 @@ final class SharedView {
         this.recency = new Recency(services.control(), task.id());
         Loop loop = views.loopFor(recency);
         this.advance = new Nudge(loop, this::advance);
-        this.assembler = new ResultAssembler(new TaskFeeds(services, loop, task.id(), advance), task, share, readsRows);
+        this.assembler =
+                new ResultAssembler(new TaskFeeds(services, loop, task.id(), share, advance), task, share, readsRows);
         this.claim = services.links()
                 .platform()
                 .heap()

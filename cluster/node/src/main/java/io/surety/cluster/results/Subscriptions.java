@@ -2,13 +2,17 @@ package io.surety.cluster.results;
 
 import io.surety.api.ResultQuery;
 import io.surety.api.Subscription;
+import io.surety.cluster.past.KeyRows;
 import io.surety.cluster.services.NodeServices;
 import io.surety.control.ControlCalls;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.view.ControlView;
 import io.surety.dataflow.load.WorkerLoop;
 import io.surety.mesh.Async;
 import io.surety.mesh.Peers;
+import io.surety.operators.rows.ItemShare;
 import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
@@ -50,6 +54,7 @@ public final class Subscriptions {
                 List.copyOf(open).forEach(subscription -> subscription.end(peers.cutOffError()));
             }
         });
+        KeyRows.serve(services);
         endStarved(Set.of());
     }
 
@@ -114,7 +119,7 @@ public final class Subscriptions {
         }
         ResultSubscription subscription = new ResultSubscription(
                 services,
-                viewsFor(task, query),
+                viewsFor(task, query, from),
                 task.id(),
                 query,
                 from,
@@ -143,16 +148,46 @@ public final class Subscriptions {
                 loops, shared.values().stream().map(TaskViews::loop).toList(), readsRows);
     }
 
-    private TaskViews viewsFor(TaskEntry task, ResultQuery query) {
+    private TaskViews viewsFor(TaskEntry task, ResultQuery query, long from) {
         shared.values().retainAll(open.stream().map(ResultSubscription::views).collect(Collectors.toSet()));
         // Without rows, a line needs them only to tell whether it is empty, or for globals that are aggregates of them.
         boolean readsRows = task.plan().keyed() != null
                 && (query.rows() != ResultQuery.Rows.NONE
                         || query.skipEmpty()
                         || !task.plan().gather().summaries().isEmpty());
+        HashRange share = readsRows ? shareFor(task, query, from) : query.share();
         return shared.computeIfAbsent(
-                new Kind(task.id(), readsRows, query.share(), query.background()),
-                _ -> new TaskViews(
-                        services, loopFor(readsRows), task.id(), query.share(), readsRows, query.background()));
+                new Kind(task.id(), readsRows, share, query.background()),
+                _ -> new TaskViews(services, loopFor(readsRows), task.id(), share, readsRows, query.background()));
+    }
+
+    /**
+     * A key that names the first column needs one partition. A reader of history gets a view of that key alone. Live ones
+     * would then each fetch every result, so they share a view of their partition, or one of all rows that is there anyway.
+     */
+    private HashRange shareFor(TaskEntry task, ResultQuery query, long from) {
+        ControlState state = services.control().state();
+        ControlState.StartedTask started = state.startedTask(task.id()).orElse(null);
+        HashRange own = ItemShare.of(task.plan(), query.key()).orElse(null);
+        // A leap passes over the results in which the view has no input, and only those.
+        if (own == null
+                || started == null
+                || !query.share().equals(HashRange.ALL)
+                || query.tracking().leaps() != ResultQuery.Leaps.NEVER) {
+            return query.share();
+        }
+        boolean brief =
+                query.until() != null && query.until() <= started.results().safe();
+        if (brief || !Recency.isNear(Math.max(from, started.oldestResult()), Long.MAX_VALUE, started)) {
+            return own;
+        }
+        if (shared.containsKey(new Kind(task.id(), true, HashRange.ALL, query.background()))) {
+            return HashRange.ALL;
+        }
+        return state.map().stream(task.streamId()).orElseThrow().currentPartitions().stream()
+                .map(PartitionEntry::keys)
+                .filter(keys -> keys.contains(own))
+                .findFirst()
+                .orElse(HashRange.ALL);
     }
 }

@@ -1,5 +1,6 @@
 package io.surety.cluster.results;
 
+import io.surety.cluster.past.KeyRows;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;
@@ -12,6 +13,7 @@ import io.surety.mesh.Async;
 import io.surety.mesh.Nudge;
 import io.surety.mesh.Peers;
 import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ final class TaskFeeds {
     static final long STALLED_MS = 5_000;
 
     private final NodeServices services;
+    private final HashRange share;
     private final Map<FeedId, Long> fruitlessMs = new HashMap<>();
     private final Map<FeedId, Long> outOfReachSinceMs = new HashMap<>();
     private final FeedCursor.Source source;
@@ -36,7 +39,13 @@ final class TaskFeeds {
 
     /** {@code onInput} runs after reads have ended, once for all that end together. */
     TaskFeeds(NodeServices services, Loop loop, long taskId, Runnable onInput) {
+        this(services, loop, taskId, HashRange.ALL, onInput);
+    }
+
+    /** The same for a view that keeps only a share of the rows. It may be given others too. */
+    TaskFeeds(NodeServices services, Loop loop, long taskId, HashRange share, Runnable onInput) {
         this.services = services;
+        this.share = share;
         this.source = new FeedCursor.Source(this::readUnlessStalled, loop, new Nudge(loop, onInput));
         this.nextRows = services.fanIn()
                 .nextRows()
@@ -115,6 +124,11 @@ final class TaskFeeds {
     }
 
     private CompletableFuture<Span> read(FeedId feed, long after, long patienceMs) {
+        if (feed.kind() == FeedId.Kind.ROWS && share.width() == 1 && patienceMs != FeedReader.PATIENCE_FOR_NEW_MS) {
+            return services.feeds()
+                    .reader()
+                    .orInPieces(feed, KeyRows.read(services, source.loop(), feed, share, after));
+        }
         if (feed.kind() == FeedId.Kind.ROWS) {
             Poller<Span> rows = patienceMs == FeedReader.PATIENCE_FOR_NEW_MS ? nextRows : storedRows;
             return services.feeds().reader().orInPieces(feed, rows.ask(new PartitionPoll.Ask(feed.part(), after)));

@@ -89,10 +89,7 @@ public record RowChanges(
 
     static RowChanges decode(KeyedPlan plan, byte[] encoded, Growth growth) {
         ByteReader in = new ByteReader(encoded);
-        RowChanges header = readHeader(in);
-        List<String> failures = encoded[0] == VERSION
-                ? header.failures
-                : Stream.generate(in::getString).limit(plan.feeds().size()).toList();
+        RowChanges header = readStart(plan, in);
         List<Delta> feeds = new ArrayList<>();
         for (KeyedPlan.Feed feed : plan.feeds()) {
             List<Row> upserted = RowColumns.read(in, feed.columns(), growth);
@@ -102,7 +99,16 @@ public record RowChanges(
         for (int left = encoded[0] == WITHHELD_VERSION ? in.getCount(in.remaining()) : 0; left > 0; left--) {
             withheld.put(in.getSigned(), in.getCount(Integer.MAX_VALUE));
         }
-        return new RowChanges(header.base, header.rowCount, failures, feeds, withheld);
+        return new RowChanges(header.base, header.rowCount, header.failures, feeds, withheld);
+    }
+
+    /** Reads a whole item's bytes up to its rows. */
+    static RowChanges readStart(KeyedPlan plan, ByteReader in) {
+        RowChanges header = readHeader(in);
+        List<String> failures = in.array()[0] == VERSION
+                ? header.failures
+                : Stream.generate(in::getString).limit(plan.feeds().size()).toList();
+        return new RowChanges(header.base, header.rowCount, failures, List.of());
     }
 
     /** An item without its rows, given a way to read so many of its first bytes. */
