@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record PastLines(
         long streamId, long untilMs, @Nullable Gap gap, Subscription lines) {
+    /** As {@code untilMs}, while a manual clock has not started. */
+    public static final long UNSTARTED = Long.MIN_VALUE;
+
     /** The time [from, to), in epoch seconds. Several gaps are told as one, from the first to the last. */
     public record Gap(long from, long to) {}
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.link.Slice;
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.SqlState;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A hundred results of ten homes, of which the first ten are dropped. A home's load is its number, plus the second in thousandths. */
 final class FakeResults implements ResultSource {
@@ -24,7 +25,7 @@ final class FakeResults implements ResultSource {
 
     static final long OLDEST = START + 10;
     static final long NEWEST = START + 99;
-    static final TaskTable LOADS = new TaskTable(
+    static final SqlTable LOADS = SqlTable.ofTask(
             "loads",
             List.of(
                     new Column("home", ColumnType.BIGINT),
@@ -36,15 +37,15 @@ final class FakeResults implements ResultSource {
             List.of(0, 1));
 
     /** The same rows, of a task that began with them. */
-    static final TaskTable KEPT = new TaskTable("kept", LOADS.columns(), LOADS.key());
+    static final SqlTable KEPT = SqlTable.ofTask("kept", LOADS.columns(), LOADS.key());
 
     /** The same rows, and the ten results before them. */
-    static final TaskTable OLDER = new TaskTable("older", LOADS.columns(), LOADS.key());
+    static final SqlTable OLDER = SqlTable.ofTask("older", LOADS.columns(), LOADS.key());
 
     /** Its results never come. */
-    static final TaskTable STUCK = new TaskTable("stuck", List.of(), List.of());
+    static final SqlTable STUCK = SqlTable.ofTask("stuck", List.of(), List.of());
 
-    final List<TaskTable> tables = new CopyOnWriteArrayList<>(List.of(LOADS, STUCK));
+    final List<SqlTable> tables = new CopyOnWriteArrayList<>(List.of(LOADS, STUCK));
     final List<String> reads = new CopyOnWriteArrayList<>();
     final AtomicLong taskId = new AtomicLong();
     volatile long lastWithRows = NEWEST;
@@ -59,13 +60,13 @@ final class FakeResults implements ResultSource {
     final Semaphore stuckReads = new Semaphore(0);
 
     @Override
-    public List<TaskTable> tables() {
+    public List<SqlTable> tables() {
         return List.copyOf(tables);
     }
 
     @Override
-    public Task find(TaskTable table) {
-        return new Task(table.name(), taskId.get(), NEWEST + shiftSeconds);
+    public Task find(SqlTable table) {
+        return new Task(table.name(), table.kind(), taskId.get(), NEWEST + shiftSeconds);
     }
 
     @Override
@@ -80,6 +81,9 @@ final class FakeResults implements ResultSource {
     @Override
     public Lines read(Task task, Slice slice) {
         beforeRead.run();
+        if (task.kind() != SqlTable.Kind.TASK) {
+            return readings(slice);
+        }
         if (task.id() != taskId.get()) {
             throw SqlState.NO_TABLE.because("another task has its name");
         } else if (slice.from() != Slice.OLDEST) {
@@ -106,6 +110,26 @@ final class FakeResults implements ResultSource {
                 if (dropsLines) {
                     letGo.run();
                 }
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** Home 7 has a reading in each quarter of the slice's seconds. A column was appended, and the newest second has a gap. */
+    private Lines readings(Slice slice) {
+        long from = Math.max(START, slice.from());
+        reads.add((from - START) + "-" + (slice.until() - START) + slice.key());
+        Iterator<String> pieces = Stream.concat(
+                        Stream.of(Lines.WARNING + "some were lost").filter(_ -> slice.until() == NEWEST),
+                        LongStream.range(4 * from, 4 * slice.until() + 4)
+                                .mapToObj(at -> "{\"ts\":" + at * 250 + ",\"home\":7,\"load\":null,\"new\":1}\n"))
+                .iterator();
+        return new Lines() {
+            @Override
+            public byte[] next() {
+                return pieces.hasNext() ? pieces.next().getBytes(UTF_8) : new byte[0];
             }
 
             @Override

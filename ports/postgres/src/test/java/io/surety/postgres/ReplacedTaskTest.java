@@ -2,7 +2,7 @@ package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import java.sql.PreparedStatement;
@@ -16,7 +16,7 @@ class ReplacedTaskTest extends Fixture {
     private void replace() {
         List<Column> columns = new ArrayList<>(FakeResults.LOADS.columns());
         columns.set(0, new Column("home", ColumnType.DOUBLE));
-        results.tables.set(0, new TaskTable("loads", columns, List.of()));
+        results.tables.set(0, SqlTable.ofTask("loads", columns, List.of()));
         results.taskId.incrementAndGet();
     }
 

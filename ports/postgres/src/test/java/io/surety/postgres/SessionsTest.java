@@ -3,7 +3,7 @@ package io.surety.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import java.math.BigDecimal;
@@ -115,7 +115,7 @@ class SessionsTest extends Fixture {
         assertThat(column(catalog.getColumns(null, null, "loads", "load"), "DECIMAL_DIGITS"))
                 .containsExactly("3");
 
-        results.tables.set(0, new TaskTable("new", List.of(new Column("window_end", ColumnType.BIGINT)), List.of()));
+        results.tables.set(0, SqlTable.ofTask("new", List.of(new Column("window_end", ColumnType.BIGINT)), List.of()));
         assertThat(column(catalog.getColumns(null, null, "new", "w%"), "COLUMN_NAME"))
                 .containsExactly("window_end", "window_end_");
         refused("select * from loads", "42P01");

@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             IngestCommand.class,
             ResultsCommand.class,
             ReadCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             RecordCommand.class,
             GenerateCommand.class,

@@ -28,7 +28,7 @@ final class PastRange {
             paramLabel = "TIME",
             converter = Time.class,
             description =
-                    "The end, which is left out of a stream. Default: as far as there is data that cannot change.")
+                    "The end: exclusive for readings, and inclusive for results. Default: as far as there is data that cannot change.")
     @Nullable
     Instant until;
 

@@ -142,6 +142,9 @@ public final class PastReads {
                 ended -> loop.execute(() -> open.remove(ended)));
         open.add(read);
         return new PastLines(
-                stream.id(), wanted.untilMs(), LostTime.of(state.map().backups(), stream.id(), wanted), read);
+                stream.id(),
+                stream.start() == null ? PastLines.UNSTARTED : wanted.untilMs(),
+                LostTime.of(state.map().backups(), stream.id(), wanted),
+                read);
     }
 }

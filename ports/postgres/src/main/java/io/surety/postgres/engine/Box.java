@@ -1,7 +1,7 @@
 package io.surety.postgres.engine;
 
 import io.surety.postgres.link.Slice;
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The rows between two inclusive window_ends that have these values, by column. A filter lets through some boxes at most. */
+/** The rows between two inclusive window_ends, or of those seconds, that have these values, by column. A filter lets through some boxes at most. */
 record Box(long from, long until, Map<Integer, String> values) {
     static final Box ALL = new Box(Slice.OLDEST, Long.MAX_VALUE, Map.of());
 
@@ -22,6 +22,8 @@ record Box(long from, long until, Map<Integer, String> values) {
 
     /** For each key the node goes through the results again, so with more it is cheaper to read all rows once. */
     private static final int MAX_KEYS = 4;
+
+    private static final int MAX_KEYS_READ_ALONE = 64;
 
     static Box between(long from, long until) {
         return new Box(from, until, Map.of());
@@ -59,17 +61,17 @@ record Box(long from, long until, Map<Integer, String> values) {
         return new Box(Math.max(from, other.from), Math.min(until, other.until), all);
     }
 
-    private List<String> key(TaskTable table, int length) {
+    private List<String> key(SqlTable table, int length) {
         return table.key().stream()
                 .limit(length)
-                .map(cell -> 1 + cell)
+                .map(table::placeOf)
                 .takeWhile(values::containsKey)
                 .map(column -> values.getOrDefault(column, ""))
                 .toList();
     }
 
     /** Slices that have each row of the boxes once. */
-    static List<Slice> cover(List<Box> boxes, TaskTable table, long newest) {
+    static List<Slice> cover(List<Box> boxes, SqlTable table, long newest) {
         int known = boxes.stream()
                 .mapToInt(box -> box.key(table, Integer.MAX_VALUE).size())
                 .min()
@@ -79,7 +81,7 @@ record Box(long from, long until, Map<Integer, String> values) {
                                 .map(box -> box.key(table, tried))
                                 .distinct()
                                 .count()
-                        <= MAX_KEYS)
+                        <= (table.readByKey() ? MAX_KEYS_READ_ALONE : MAX_KEYS))
                 .max()
                 .orElseThrow();
         Map<List<String>, List<Slice>> byKey = new LinkedHashMap<>();

@@ -2,7 +2,7 @@ package io.surety.postgres.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.Literals;
 import io.surety.postgres.wire.PgType;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Keeps a view for each task, and what PostgreSQL's catalog would say of them. */
+/** Keeps a view for each task, stream and table, and what PostgreSQL's catalog would say of them. */
 final class Catalog {
     /** The schema whose tables are plain SQL over what is retained, and the database in which all are. */
     static final String RETAINED = "retained";
@@ -33,7 +33,7 @@ final class Catalog {
     private static final Map<String, Integer> OIDS = new HashMap<>();
 
     private final Sandbox sandbox;
-    private List<TaskTable> tables = List.of();
+    private List<SqlTable> tables = List.of();
 
     Catalog(Sandbox sandbox) {
         this.sandbox = sandbox;
@@ -72,15 +72,15 @@ final class Catalog {
                 settings.entrySet().stream().map(entry -> List.of(entry.getKey(), entry.getValue())));
     }
 
-    List<TaskTable> tables() {
+    List<SqlTable> tables() {
         return tables;
     }
 
-    Optional<TaskTable> table(String name) {
+    Optional<SqlTable> table(String name) {
         return tables.stream().filter(table -> table.name().equals(name)).findFirst();
     }
 
-    void update(List<TaskTable> current) throws SQLException {
+    void update(List<SqlTable> current) throws SQLException {
         if (current.equals(tables)) {
             return;
         }
@@ -89,7 +89,7 @@ final class Catalog {
             sandbox.execute("DROP SCHEMA IF EXISTS %1$s CASCADE; CREATE SCHEMA %1$s".formatted(schema));
         }
         Map<String, String> renamed = new HashMap<>();
-        for (TaskTable table : current) {
+        for (SqlTable table : current) {
             // DuckDB ignores case, and must not answer with another task's rows.
             if (current.stream()
                             .filter(other -> other.name().equalsIgnoreCase(table.name()))
@@ -110,7 +110,7 @@ final class Catalog {
         sandbox.rename(renamed);
         sandbox.knowColumns(current.stream()
                 .collect(Collectors.toMap(
-                        TaskTable::name,
+                        SqlTable::name,
                         table -> TableColumn.of(table).stream()
                                 .map(TableColumn::name)
                                 .toList())));
@@ -121,9 +121,9 @@ final class Catalog {
         return OIDS.computeIfAbsent(task, _ -> FIRST_OID + OIDS.size());
     }
 
-    private void defineColumns(List<TaskTable> current) throws SQLException {
+    private void defineColumns(List<SqlTable> current) throws SQLException {
         List<List<?>> rows = new ArrayList<>();
-        for (TaskTable table : current) {
+        for (SqlTable table : current) {
             int oid = oidOf(table.name());
             int place = 0;
             for (TableColumn column : TableColumn.of(table)) {

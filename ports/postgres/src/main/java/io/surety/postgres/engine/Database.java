@@ -1,6 +1,6 @@
 package io.surety.postgres.engine;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.Cells;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Literals;
@@ -23,7 +23,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks as tables, for one query at a time. */
+/** The tasks, streams and tables as tables of SQL, for one query at a time. */
 public final class Database implements AutoCloseable {
     /** DuckDB holds an answer outside its limit on memory. */
     static final int MAX_ROWS = 1_000_000;
@@ -68,7 +68,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    public List<TaskTable> tables() {
+    public List<SqlTable> tables() {
         return catalog.tables();
     }
 

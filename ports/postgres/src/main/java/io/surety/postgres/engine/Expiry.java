@@ -1,6 +1,6 @@
 package io.surety.postgres.engine;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * Settles what a query reads, and refuses it if expired results could change its answer. Once a task has lost results,
  * each scan of it needs a start: a filter that no expired second passes. Without one, only {@link PlainForms} are answered.
+ * A stream always needs one.
  */
 record Expiry(Sandbox sandbox, Catalog catalog) {
     private static final Pattern COMMON_QUERY =
@@ -26,7 +27,9 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
     int answer(String sql, Reading reads, Map<String, String> settings, Sandbox.Use<Integer> use) throws SQLException {
         boolean allRetained = Catalog.RETAINED.equals(settings.get("database"));
         Query query = new Query(sql, reads, allRetained);
-        if (query.loss.isPresent() && PlainForms.objection(query.plan, catalog).isPresent()) {
+        if (query.streamWithoutStart().isPresent()
+                || (query.loss.isPresent()
+                        && PlainForms.objection(query.plan, catalog).isPresent())) {
             String settled = new Subqueries(sandbox, catalog, part -> new Query(part, reads, allRetained)).runIn(sql);
             query = settled.equals(sql) ? query : new Query(settled, reads, allRetained);
         }
@@ -41,7 +44,7 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
     }
 
     /** What one scan lets through to the rest of its query. */
-    private record Scanned(TaskTable table, boolean retained, List<Box> boxes) {
+    private record Scanned(SqlTable table, boolean retained, List<Box> boxes) {
         boolean hasStart() {
             return boxes.stream().allMatch(Box::hasStart);
         }
@@ -55,7 +58,7 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
 
         private final String sql;
         private final Reading reads;
-        private final List<TaskTable> open;
+        private final List<SqlTable> open;
         private final List<Scanned> scans;
         /** Those of the plan that runs too. */
         private final List<Scanned> allScans;
@@ -83,7 +86,16 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
         }
 
         private Optional<String> lossNow() {
-            return open.stream().flatMap(task -> reads.loss(task).stream()).findFirst();
+            return open.stream()
+                    .filter(table -> table.kind() == SqlTable.Kind.TASK)
+                    .flatMap(task -> reads.loss(task).stream())
+                    .findFirst();
+        }
+
+        private Optional<SqlTable> streamWithoutStart() {
+            return open.stream()
+                    .filter(table -> table.kind() == SqlTable.Kind.STREAM)
+                    .findFirst();
         }
 
         private Operator planOf(String spelled) throws SQLException {
@@ -93,7 +105,7 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
         private List<Scanned> scansOf(Operator root) throws SQLException {
             List<Scanned> found = new ArrayList<>();
             for (Operator scan : root.steps().filter(Operator::isScan).toList()) {
-                TaskTable table = catalog.table(scan.task()).orElseThrow();
+                SqlTable table = catalog.table(scan.task()).orElseThrow();
                 found.add(
                         new Scanned(table, scan.isRetained(), PlanFilters.of(scan, new Rising(sandbox, reads, table))));
             }
@@ -101,6 +113,13 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
         }
 
         <T> T run(Sandbox.Use<T> use) throws SQLException {
+            streamWithoutStart().ifPresent(stream -> {
+                throw SqlState.GONE.because("a query of the stream " + stream.name() + " needs a start: add "
+                        + stream.columns().get(stream.time()).name()
+                        + " >= now() - interval '1 minute', or another time,"
+                        + " where it is read");
+            });
+            byTask(scans).forEach(reads::requireEnds);
             byTask(allScans).forEach(reads::want);
             byTask(scans).forEach(reads::requireStarts);
             T answer = sandbox.prepared(sql, use);
@@ -118,7 +137,7 @@ record Expiry(Sandbox sandbox, Catalog catalog) {
             return answer;
         }
 
-        private static Map<TaskTable, List<Box>> byTask(List<Scanned> some) {
+        private static Map<SqlTable, List<Box>> byTask(List<Scanned> some) {
             return some.stream()
                     .collect(Collectors.groupingBy(
                             Scanned::table, Collectors.flatMapping(scan -> scan.boxes.stream(), Collectors.toList())));

@@ -1,5 +1,6 @@
 package io.surety.postgres.engine;
 
+import io.surety.postgres.link.SqlTable;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -15,7 +16,9 @@ final class Newest {
     static String spelledOutIn(SqlText query, Catalog catalog, Reading reads) {
         return NEWEST.matcher(query.code()).replaceAll(found -> {
             String task = query.plain(found.group(1));
-            boolean isTask = catalog.table(task).isPresent()
+            boolean isTask = catalog.table(task)
+                            .filter(table -> table.kind() == SqlTable.Kind.TASK)
+                            .isPresent()
                     && COMMON_TABLE
                             .matcher(query.code())
                             .results()

@@ -4,6 +4,7 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
 import io.surety.postgres.engine.Operator.Read;
+import io.surety.postgres.link.SqlTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -34,6 +35,11 @@ record PlainForms(List<Operator> steps, Catalog catalog) {
 
     /** What makes a plan none of them, if anything does. */
     static Optional<String> objection(Operator plan, Catalog catalog) {
+        if (plan.steps()
+                .filter(Operator::isScan)
+                .anyMatch(scan -> catalog.table(scan.task()).orElseThrow().kind() != SqlTable.Kind.TASK)) {
+            return Optional.of("a query that also reads a stream or table");
+        }
         PlainForms forms = new PlainForms(
                 plan.steps()
                         .filter(step -> step.steps().anyMatch(Operator::isScan))

@@ -5,6 +5,7 @@ import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 import static io.surety.postgres.engine.Plans.typeOfConstant;
 
+import io.surety.postgres.link.SqlTable;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.sql.SQLException;
@@ -125,17 +126,23 @@ record PlanFilters(Operator scan, Rising rising) {
         if (bound != null) {
             long floor = bound.setScale(0, RoundingMode.FLOOR).longValue();
             long ceiling = bound.setScale(0, RoundingMode.CEILING).longValue();
+            long first = isStream() ? floor : orEqual ? ceiling : floor + 1;
             return List.of(
                     isTime(low)
                             ? Box.between(Box.ALL.from(), orEqual ? floor : ceiling - 1)
-                            : Box.between(orEqual ? ceiling : floor + 1, Box.ALL.until()));
+                            : Box.between(first, Box.ALL.until()));
         } else if (is(high, "name", "least") && isTime(high.at("/children/0"))) {
             return ordered(low, high.at("/children/0"), orEqual);
         } else if ((hasValue(low) && direction(high) > 0) || (hasValue(high) && direction(low) < 0)) {
             long start = rising.start(orEqual ? "COMPARE_LESSTHANOREQUALTO" : "COMPARE_LESSTHAN", low, high);
-            return List.of(Box.between(start, Box.ALL.until()));
+            return List.of(Box.between(isStream() ? start - 1 : start, Box.ALL.until()));
         }
         return ALL;
+    }
+
+    /** Its times have fractions, so a second may pass in part. */
+    private boolean isStream() {
+        return rising.table().kind() == SqlTable.Kind.STREAM;
     }
 
     private static boolean hasValue(JsonNode term) {
@@ -146,9 +153,9 @@ record PlanFilters(Operator scan, Rising rising) {
         return Plans.columns(term).allMatch(this::isTime) ? Rising.direction(term) : 0;
     }
 
-    /** Whether it is window_end, as a time or in epoch seconds. */
+    /** Whether it is window_end or a stream's time, as a time or in epoch seconds. */
     private boolean isTime(JsonNode term) {
-        return columnOf(is(term, "name", "epoch") ? term.at("/children/0") : term) == TableColumn.TIME;
+        return rising.table().rangesOver(columnOf(is(term, "name", "epoch") ? term.at("/children/0") : term));
     }
 
     private static @Nullable BigDecimal seconds(JsonNode constant) {

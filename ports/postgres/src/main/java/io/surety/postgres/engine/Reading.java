@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.link.ResultSource.Task;
 import io.surety.postgres.link.Slice;
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.SqlFailure;
 import io.surety.postgres.wire.SqlState;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** What one query reads. Each task ends for it at the result that was newest when it first looked. */
+/** What one query reads. Each table ends for it at the result, or closed second, that was newest when it first looked. */
 public final class Reading implements AutoCloseable {
     /** Each is a subscription at the node, and DuckDB does not say when a LIMIT has ended one. */
     private static final int MAX_OPEN = 32;
@@ -38,22 +40,23 @@ public final class Reading implements AutoCloseable {
     private final Map<String, Task> tasks = new HashMap<>();
     private final Map<String, List<Slice>> slices = new HashMap<>();
     private final Set<ResultSource.Lines> open = ConcurrentHashMap.newKeySet();
+    private final Set<String> warnings = new LinkedHashSet<>();
     private volatile @Nullable SqlFailure stopped;
 
     public Reading(ResultSource source) {
         this.source = source;
     }
 
-    List<TaskTable> tables() {
+    List<SqlTable> tables() {
         return source.tables();
     }
 
-    private Task task(TaskTable table) {
+    private Task task(SqlTable table) {
         return tasks.computeIfAbsent(table.name(), _ -> source.find(table));
     }
 
     /** The window_end of the newest of a task's retained results that has rows. */
-    OptionalLong newestWithRows(TaskTable table) {
+    OptionalLong newestWithRows(SqlTable table) {
         Task task = task(table);
         return withRows.computeIfAbsent(table.name(), _ -> {
             OptionalLong newest = lastWithRows(task, task.newest());
@@ -84,34 +87,47 @@ public final class Reading implements AutoCloseable {
     }
 
     /** The window_end of a task's newest result. */
-    OptionalLong newest(TaskTable table) {
+    OptionalLong newest(SqlTable table) {
         long last = task(table).newest();
         return last == ResultSource.NONE ? OptionalLong.empty() : OptionalLong.of(last);
     }
 
     /** Settles what every scan of a table reads. */
-    void want(TaskTable table, List<Box> boxes) {
+    void want(SqlTable table, List<Box> boxes) {
         long last = task(table).newest();
         oldest.remove(table.name());
         slices.put(table.name(), last == ResultSource.NONE ? List.of() : Box.cover(boxes, table, last));
     }
 
-    boolean beganAtOldest(TaskTable table) {
+    boolean beganAtOldest(SqlTable table) {
         return slices.getOrDefault(table.name(), List.of()).stream().anyMatch(slice -> slice.from() == Slice.OLDEST);
     }
 
-    /** Refuses a start that is no longer retained, unless the scans have read from there. */
-    void requireStarts(TaskTable table, List<Box> boxes) {
+    /** Refuses a stream's range that ends in an open second, since it would give more rows later. */
+    void requireEnds(SqlTable table, List<Box> boxes) {
+        long newest = task(table).newest();
+        if (table.kind() == SqlTable.Kind.STREAM
+                && boxes.stream().anyMatch(box -> box.until() != Box.ALL.until() && box.until() > newest)) {
+            throw SqlState.STILL_OPEN.because((newest == ResultSource.NONE
+                            ? "no second of " + table.name() + " has"
+                            : "only the seconds of " + table.name() + " before " + Instant.ofEpochSecond(newest + 1)
+                                    + " have")
+                    + " closed: give an earlier end, or none");
+        }
+    }
+
+    /** Refuses a task's start that is no longer retained, unless the scans have read from there. */
+    void requireStarts(SqlTable table, List<Box> boxes) {
         Task task = task(table);
         long needed =
                 boxes.stream().filter(Box::hasStart).mapToLong(Box::from).min().orElse(Long.MAX_VALUE);
-        if (needed < oldest.getOrDefault(table.name(), task.newest())) {
+        if (table.kind() == SqlTable.Kind.TASK && needed < oldest.getOrDefault(table.name(), task.newest())) {
             source.requireRetained(task, needed);
         }
     }
 
     /** Says what a task has lost, if it has lost any results. */
-    Optional<String> loss(TaskTable table) {
+    Optional<String> loss(SqlTable table) {
         try {
             source.requireRetained(task(table), Box.LONG_AGO);
             return Optional.empty();
@@ -123,7 +139,7 @@ public final class Reading implements AutoCloseable {
         }
     }
 
-    Supplier<byte[]> lines(TaskTable table) {
+    Supplier<byte[]> lines(SqlTable table) {
         return lines(task(table), Objects.requireNonNull(slices.get(table.name()), "the plan did not show this scan"));
     }
 
@@ -144,7 +160,10 @@ public final class Reading implements AutoCloseable {
                     }
                     requireGoing();
                     byte[] piece = lines.next();
-                    if (piece.length > 0) {
+                    if (piece.length > 0 && piece[0] == ResultSource.Lines.WARNING) {
+                        warnings.add(new String(piece, 1, piece.length - 1, UTF_8));
+                        continue;
+                    } else if (piece.length > 0) {
                         if (awaitsOldest) {
                             timesWithRows(piece).findFirst().ifPresent(time -> {
                                 awaitsOldest = false;
@@ -161,7 +180,7 @@ public final class Reading implements AutoCloseable {
             }
 
             private ResultSource.Lines begin(Slice slice) {
-                awaitsOldest = slice.from() == Slice.OLDEST;
+                awaitsOldest = slice.from() == Slice.OLDEST && task.kind() == SqlTable.Kind.TASK;
                 return source.read(task, slice);
             }
         };
@@ -171,6 +190,11 @@ public final class Reading implements AutoCloseable {
     public synchronized void stop(SqlFailure cause) {
         stopped = Objects.requireNonNullElse(stopped, cause);
         close();
+    }
+
+    /** What the client must hear with the answer. */
+    public List<String> warnings() {
+        return List.copyOf(warnings);
     }
 
     public boolean isStopped() {

@@ -1,6 +1,6 @@
 package io.surety.postgres.engine;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.SqlFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,11 +16,11 @@ import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 
 /**
- * The table function behind each task's view. DuckDB tells it the columns that are needed, but not the filters. Its second
+ * The table function behind each table's view. DuckDB tells it the columns that are needed, but not the filters. Its second
  * argument only shows in plans, for {@link Operator#isRetained}.
  */
 record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
-        implements DuckDBTableFunction<TaskTable, Scan, Object> {
+        implements DuckDBTableFunction<SqlTable, RowSource, Object> {
     static final String NAME = "pg_task_results";
 
     void register(Connection connection) throws SQLException {
@@ -37,8 +37,8 @@ record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
     }
 
     @Override
-    public TaskTable bind(DuckDBTableFunctionBindInfo call) throws SQLException {
-        TaskTable table = catalog.table(call.getParameter(0).getString()).orElseThrow();
+    public SqlTable bind(DuckDBTableFunctionBindInfo call) throws SQLException {
+        SqlTable table = catalog.table(call.getParameter(0).getString()).orElseThrow();
         for (TableColumn column : TableColumn.of(table)) {
             column.declare(call);
         }
@@ -46,19 +46,19 @@ record ResultsFunction(Catalog catalog, Supplier<Reading> reading)
     }
 
     @Override
-    public Scan init(DuckDBTableFunctionInitInfo call) {
-        TaskTable table = call.getBindData();
+    public RowSource init(DuckDBTableFunctionInitInfo call) {
+        SqlTable table = call.getBindData();
         List<TableColumn> all = TableColumn.of(table);
         List<TableColumn> wanted = LongStream.range(0, call.getColumnCount())
                 .mapToObj(place -> all.get((int) call.getColumnIndex(place)))
                 .toList();
-        return new Scan(table, wanted, reading.get().lines(table));
+        return RowSource.of(table, wanted, reading.get().lines(table));
     }
 
     @Override
     public long apply(DuckDBTableFunctionCallInfo call, DuckDBDataChunkWriter chunk) {
         try {
-            return call.<Scan>getInitData().fill(chunk);
+            return call.<RowSource>getInitData().fill(chunk);
         } catch (SqlFailure failure) {
             // Only its text would survive the way through DuckDB.
             reading.get().stop(failure);

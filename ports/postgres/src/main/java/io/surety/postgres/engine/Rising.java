@@ -3,14 +3,14 @@ package io.surety.postgres.engine;
 import static io.surety.postgres.engine.Plans.is;
 import static io.surety.postgres.engine.Plans.text;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Knows the functions that rise or fall with a time, and finds the first second at which one passes a constant. */
-record Rising(Sandbox sandbox, Reading reading, TaskTable table) {
+record Rising(Sandbox sandbox, Reading reading, SqlTable table) {
     /** A time that cannot be worked out counts as passing, which only moves a start back. */
     private static final String FIRST = """
             select coalesce(min(s), %1$d) from (select s, to_timestamp(s) as %2$s from range(%3$d, %1$d, %4$d) r(s))

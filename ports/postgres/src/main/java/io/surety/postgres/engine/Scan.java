@@ -1,6 +1,6 @@
 package io.surety.postgres.engine;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -20,11 +20,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 
 /** Copies the rows of a task's results into DuckDB's vectors, as they are asked for. */
-final class Scan {
+final class Scan implements RowSource {
     static final ObjectReader READER = Json.MAPPER
             .reader()
             .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private static final int SECONDS = 3;
 
     private final List<TableColumn> wanted;
     private final Supplier<byte[]> lines;
@@ -37,7 +39,7 @@ final class Scan {
     private boolean inRows;
 
     /** {@code lines} gives whole lines, and none once there are no more. */
-    Scan(TaskTable table, List<TableColumn> wanted, Supplier<byte[]> lines) {
+    Scan(SqlTable table, List<TableColumn> wanted, Supplier<byte[]> lines) {
         this.wanted = wanted;
         this.lines = lines;
         places = IntStream.range(0, table.columns().size())
@@ -46,8 +48,9 @@ final class Scan {
         common = new Object[wanted.size()];
     }
 
-    /** Returns how many rows it wrote. They are all of one result. */
-    long fill(DuckDBDataChunkWriter chunk) {
+    /** The rows are all of one result. */
+    @Override
+    public long fill(DuckDBDataChunkWriter chunk) {
         DuckDBWritableVector[] vectors =
                 IntStream.range(0, wanted.size()).mapToObj(chunk::vector).toArray(DuckDBWritableVector[]::new);
         int rows = 0;
@@ -99,7 +102,7 @@ final class Scan {
             return null;
         }
         return switch (column.type().kind()) {
-            case TIMESTAMP -> time(value.decimalValue());
+            case TIMESTAMP -> time(value.decimalValue(), SECONDS);
             case DOUBLE -> value.doubleValue();
             default -> value.isArray() ? value.toString() : value.asString();
         };
@@ -116,26 +119,33 @@ final class Scan {
 
     private void copyRow(DuckDBWritableVector[] vectors, int row) {
         for (int place : places) {
-            JsonToken token = parser.nextToken();
-            if (place >= 0 && token == JsonToken.VALUE_NULL) {
-                vectors[place].setNull(row);
-            } else if (place >= 0) {
-                DuckDBWritableVector vector = vectors[place];
-                switch (wanted.get(place).type().kind()) {
-                    case BIGINT -> vector.setLong(row, parser.getLongValue());
-                    case DECIMAL -> vector.setBigDecimal(row, parser.getDecimalValue());
-                    case TIMESTAMP -> vector.setOffsetDateTime(row, time(parser.getDecimalValue()));
-                    case VARCHAR -> vector.setString(row, parser.getString());
-                    // No table has a -0, so that only a query can make one. See Shown.
-                    case DOUBLE -> vector.setDouble(row, parser.getDoubleValue() + 0.0);
-                    case BOOLEAN -> vector.setBoolean(row, parser.getBooleanValue());
-                }
+            parser.nextToken();
+            if (place >= 0) {
+                copyCell(parser, wanted.get(place), SECONDS, vectors[place], row);
             }
         }
         parser.nextToken();
     }
 
-    private static OffsetDateTime time(BigDecimal seconds) {
-        return Instant.ofEpochMilli(seconds.movePointRight(3).longValueExact()).atOffset(ZoneOffset.UTC);
+    /** Copies the value that the parser is at. */
+    static void copyCell(JsonParser parser, TableColumn column, int timeScale, DuckDBWritableVector vector, int row) {
+        if (parser.currentToken() == JsonToken.VALUE_NULL) {
+            vector.setNull(row);
+            return;
+        }
+        switch (column.type().kind()) {
+            case BIGINT -> vector.setLong(row, parser.getLongValue());
+            case DECIMAL -> vector.setBigDecimal(row, parser.getDecimalValue());
+            case TIMESTAMP -> vector.setOffsetDateTime(row, time(parser.getDecimalValue(), timeScale));
+            case VARCHAR -> vector.setString(row, parser.getString());
+            // No table has a -0, so that only a query can make one. See Shown.
+            case DOUBLE -> vector.setDouble(row, parser.getDoubleValue() + 0.0);
+            case BOOLEAN -> vector.setBoolean(row, parser.getBooleanValue());
+        }
+    }
+
+    private static OffsetDateTime time(BigDecimal number, int scale) {
+        return Instant.ofEpochMilli(number.movePointRight(scale).longValueExact())
+                .atOffset(ZoneOffset.UTC);
     }
 }

@@ -1,6 +1,6 @@
 package io.surety.postgres.engine;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.PgType;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -16,9 +16,9 @@ import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 
 /**
- * A column of a task's table.
+ * A column, as SQL shows it.
  *
- * @param cell its place in a result's rows, or -1 if the whole result has one value
+ * @param cell which of the table's own columns it is, or -1 if a whole result has one value
  * @param pointer to that value in the result's line
  */
 record TableColumn(String name, ColumnType type, int cell, String pointer) {
@@ -34,16 +34,16 @@ record TableColumn(String name, ColumnType type, int cell, String pointer) {
             new TableColumn("quality_doubts", ColumnType.VARCHAR, -1, "/quality/doubts"));
 
     /** A task's own column gets an underscore for as long as its name is taken. */
-    static List<TableColumn> of(TaskTable table) {
-        List<TableColumn> columns = new ArrayList<>(COMMON);
-        Set<String> taken = COMMON.stream().map(TableColumn::name).collect(Collectors.toCollection(HashSet::new));
+    static List<TableColumn> of(SqlTable table) {
+        List<TableColumn> columns = new ArrayList<>(table.kind() == SqlTable.Kind.TASK ? COMMON : List.of());
+        Set<String> taken = columns.stream().map(TableColumn::name).collect(Collectors.toCollection(HashSet::new));
         for (int cell = 0; cell < table.columns().size(); cell++) {
             Column own = table.columns().get(cell);
             String name = own.name();
             while (!taken.add(name.toLowerCase(Locale.ROOT))) {
                 name += "_";
             }
-            columns.add(1 + cell, new TableColumn(name, own.type(), cell, ""));
+            columns.add(table.placeOf(cell), new TableColumn(name, own.type(), cell, ""));
         }
         return columns;
     }

@@ -28,7 +28,7 @@ public record RemoteResults(Path socket) implements ResultSource {
 
     record Tables() implements Call {}
 
-    record Find(TaskTable table) implements Call {}
+    record Find(SqlTable table) implements Call {}
 
     record Retained(Task task, long from) implements Call {}
 
@@ -51,7 +51,7 @@ public record RemoteResults(Path socket) implements ResultSource {
             throws IOException {
         switch (call) {
             case Tables _ -> send(out, Json.MAPPER.writeValueAsBytes(source.tables()));
-            case Find(TaskTable table) -> send(out, Json.MAPPER.writeValueAsBytes(source.find(table)));
+            case Find(SqlTable table) -> send(out, Json.MAPPER.writeValueAsBytes(source.find(table)));
             case Retained(Task task, long from) -> {
                 source.requireRetained(task, from);
                 send(out, new byte[0]);
@@ -87,12 +87,12 @@ public record RemoteResults(Path socket) implements ResultSource {
     }
 
     @Override
-    public List<TaskTable> tables() {
-        return List.of(Json.MAPPER.readValue(ask(new Tables()), TaskTable[].class));
+    public List<SqlTable> tables() {
+        return List.of(Json.MAPPER.readValue(ask(new Tables()), SqlTable[].class));
     }
 
     @Override
-    public Task find(TaskTable table) {
+    public Task find(SqlTable table) {
         return Json.MAPPER.readValue(ask(new Find(table)), Task.class);
     }
 

@@ -6,15 +6,18 @@ import io.surety.api.ResultsGoneException;
 import io.surety.api.Subscription;
 import io.surety.postgres.link.ResultSource;
 import io.surety.postgres.link.Slice;
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.SqlState;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
 import io.surety.server.request.Failures;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,24 +33,34 @@ record GatewayResults(Gateway gateway) implements ResultSource {
     private static final long PATIENCE_SECONDS = 30;
 
     @Override
-    public List<TaskTable> tables() {
-        return told(() -> await(gateway.manifest())).tasks().stream()
-                .map(task -> TaskTable.of(task.name(), task.plan()))
-                .toList();
+    public List<SqlTable> tables() {
+        Manifest manifest = told(() -> await(gateway.manifest()));
+        // A name that a task also has means the task.
+        Map<String, SqlTable> tables = new LinkedHashMap<>();
+        manifest.tasks().forEach(task -> tables.put(task.name(), SqlTable.of(task.name(), task.plan())));
+        manifest.streams()
+                .forEach(stream -> tables.putIfAbsent(stream.name(), SqlTable.of(stream.name(), stream.schema())));
+        return List.copyOf(tables.values());
     }
 
     @Override
-    public Task find(TaskTable table) {
-        JsonNode start = startOf(table.name(), null, null);
+    public Task find(SqlTable table) {
+        Task found = table.kind() == SqlTable.Kind.TASK ? findTask(table) : SavedRows.find(gateway, table);
         // Asked after the id was: if this is yet another task, nothing can be read under that id.
         if (!tables().contains(table)) {
-            throw SqlState.UNAVAILABLE.because("the task " + table.name() + " has just been replaced; try again");
+            throw SqlState.UNAVAILABLE.because(table.name() + " has just been replaced; try again");
         }
+        return found;
+    }
+
+    private Task findTask(SqlTable table) {
+        JsonNode start = startOf(table.name(), null, null);
         long id = ScopedId.resolve(
                 gateway.clusterId(),
                 Long.parseUnsignedLong(start.path("task_id").asString(), 16));
         return new Task(
                 table.name(),
+                table.kind(),
                 id,
                 start.path("from").isNumber() ? start.path("from").longValue() : NONE);
     }
@@ -79,6 +92,9 @@ record GatewayResults(Gateway gateway) implements ResultSource {
 
     @Override
     public Lines read(Task task, Slice slice) {
+        if (task.kind() != SqlTable.Kind.TASK) {
+            return new SavedRows(gateway, task, slice);
+        }
         return new Lines() {
             private volatile @Nullable Subscription subscription;
             private Runnable letGo = () -> {};
@@ -135,7 +151,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
         };
     }
 
-    private static <T> T await(CompletableFuture<T> reply) {
+    static <T> T await(CompletableFuture<T> reply) {
         try {
             return reply.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException e) {
@@ -146,7 +162,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
     }
 
     /** Puts a failure in a client's terms. */
-    private static <T> T told(Supplier<T> call) {
+    static <T> T told(Supplier<T> call) {
         try {
             return call.get();
         } catch (ResultsGoneException gone) {
@@ -155,6 +171,7 @@ record GatewayResults(Gateway gateway) implements ResultSource {
         } catch (SuretyException failure) {
             SqlState state = switch (failure.code()) {
                 case NOT_FOUND -> SqlState.NO_TABLE;
+                case CONFLICT -> SqlState.STILL_OPEN;
                 case GONE -> SqlState.GONE;
                 case QUERY_FAILED, BAD_REQUEST -> SqlState.BAD_DATA;
                 case OVERLOADED, UNAVAILABLE -> SqlState.UNAVAILABLE;

@@ -2,11 +2,12 @@ package io.surety.postgres.session;
 
 import io.surety.postgres.engine.Database;
 import io.surety.postgres.engine.SqlText;
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.postgres.wire.Cells;
 import io.surety.postgres.wire.Field;
 import io.surety.postgres.wire.Outgoing;
 import io.surety.postgres.wire.Request;
+import io.surety.postgres.wire.SqlState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
@@ -28,7 +29,8 @@ final class Portal {
     private final Queue<byte[]> rows = new ConcurrentLinkedQueue<>();
 
     private List<Field> fields = List.of();
-    private List<TaskTable> tables = List.of();
+    private List<SqlTable> tables = List.of();
+    private List<String> warnings = List.of();
     private boolean answered;
 
     Portal(SqlText text, Request.Formats formats, Promise promise) {
@@ -58,6 +60,7 @@ final class Portal {
                     rows.add(message);
                 }
             });
+            warnings = reading.warnings();
             return true;
         });
     }
@@ -87,6 +90,10 @@ final class Portal {
     /** Sends so many rows, or with 0 all, and returns the message that follows them. */
     Outgoing send(int maxRows, OutputStream out, IntConsumer refund) throws IOException {
         promise.require(fields, tables);
+        for (String warning : warnings) {
+            out.write(SqlState.WARNING.because(warning).asWarning());
+        }
+        warnings = List.of();
         int sent = 0;
         for (; !rows.isEmpty() && (maxRows <= 0 || sent < maxRows); sent++) {
             byte[] row = rows.remove();

@@ -107,7 +107,7 @@ final class Queries {
         private synchronized void look() {
             if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) >= limitMs) {
                 reading.stop(SqlState.CANCELLED.because("canceling statement due to statement timeout of " + limitMs
-                        + " ms: ask for a shorter range of window_end, or for one key"));
+                        + " ms: ask for a shorter range of time, or for one key"));
             }
             if (worker != null && reading.isStopped()) {
                 worker.interrupt();

@@ -19,16 +19,21 @@ public final class SqlFailure extends RuntimeException {
 
     /** The session goes on after it. */
     public byte[] asError() {
-        return encode("ERROR");
+        return encode('E', "ERROR");
+    }
+
+    /** The query goes on after it. */
+    public byte[] asWarning() {
+        return encode('N', "WARNING");
     }
 
     /** The connection is closed after it. */
     public byte[] asFatal() {
-        return encode("FATAL");
+        return encode('E', "FATAL");
     }
 
-    private byte[] encode(String severity) {
-        Outgoing message = new Outgoing('E')
+    private byte[] encode(char type, String severity) {
+        Outgoing message = new Outgoing(type)
                 .text("S" + severity)
                 .text("V" + severity)
                 .text("C" + state.code)

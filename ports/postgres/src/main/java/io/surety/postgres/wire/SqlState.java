@@ -2,6 +2,7 @@ package io.surety.postgres.wire;
 
 /** The codes by which PostgreSQL's clients tell errors apart. */
 public enum SqlState {
+    WARNING("01000"),
     PROTOCOL_VIOLATION("08P01"),
     NOT_SUPPORTED("0A000"),
     STALE_STATEMENT("0A000"),
@@ -22,6 +23,8 @@ public enum SqlState {
     OUT_OF_MEMORY("53200"),
     TOO_MANY_CONNECTIONS("53300"),
     TOO_LARGE("54000"),
+    /** PostgreSQL's "object not in prerequisite state". */
+    STILL_OPEN("55000"),
     CANCELLED("57014"),
     UNAVAILABLE("57P03"),
     /** PostgreSQL's "snapshot too old". */

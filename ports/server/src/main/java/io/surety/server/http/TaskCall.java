@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Says which of a task's columns are its rows' key, as results do not. */
 record TaskCall(Gateway gateway) {
-    private record Shape(String name, List<String> columns, List<ResultKey.Part> key, long slideSeconds) {}
+    private record Shape(
+            String name, List<String> columns, List<String> types, List<ResultKey.Part> key, long slideSeconds) {}
 
     CompletableFuture<Reply> get(Request request) {
         return gateway.manifest()
@@ -20,6 +21,9 @@ record TaskCall(Gateway gateway) {
                         .map(task -> Reply.ok(new Shape(
                                 task.name(),
                                 task.plan().columns().stream().map(Column::name).toList(),
+                                task.plan().columns().stream()
+                                        .map(column -> column.type().toString())
+                                        .toList(),
                                 ResultKey.of(task.plan()),
                                 task.plan().schedule().longestStepSeconds())))
                         .orElseThrow(

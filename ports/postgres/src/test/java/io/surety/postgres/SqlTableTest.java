@@ -2,7 +2,7 @@ package io.surety.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.postgres.link.TaskTable;
+import io.surety.postgres.link.SqlTable;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.QueryPlan;
 import io.surety.sql.ManifestCompiler;
@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class TaskTableTest {
+class SqlTableTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             COUNT(*) AS n, plug, home | '' | [2, 1]
@@ -31,6 +31,6 @@ class TaskTableTest {
                 .tasks()
                 .getFirst()
                 .plan();
-        assertThat(TaskTable.of("t", plan).key()).hasToString(key);
+        assertThat(SqlTable.of("t", plan).key()).hasToString(key);
     }
 }

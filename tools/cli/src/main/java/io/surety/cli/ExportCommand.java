@@ -1,0 +1,172 @@
+package io.surety.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.cli.http.Tables;
+import io.surety.client.ClusterApi;
+import io.surety.client.Past;
+import io.surety.client.Results;
+import io.surety.postgres.engine.FileExport;
+import io.surety.postgres.link.SqlTable;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write a stream, table or task to a Parquet or CSV file.")
+final class ExportCommand implements Callable<Integer> {
+    private static final int ATTEMPTS = 3;
+    private static final int PIECE_CHARS = 1 << 18;
+    private static final long PROGRESS_NS = Duration.ofSeconds(2).toNanos();
+
+    @Parameters(paramLabel = "NAME", description = "The stream, table or task. A name that a task has means the task.")
+    String name = "";
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            required = true,
+            description = "It ends in .parquet or .csv, and appears, or is replaced, only once it is whole.")
+    Path out = Path.of("");
+
+    @Mixin
+    PastRange range = new PastRange();
+
+    @Mixin
+    NodeUrls cluster = new NodeUrls();
+
+    private long rows;
+    private long incompleteResults;
+    private long toldNs = System.nanoTime();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        FileExport.Format format = Stream.of(FileExport.Format.values())
+                .filter(each -> out.toString().toUpperCase(Locale.ROOT).endsWith("." + each))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("--out must end in .parquet or .csv"));
+        Path folder = out.toAbsolutePath().getParent();
+        if (folder == null || !Files.isDirectory(folder) || Files.isDirectory(out)) {
+            throw new IllegalArgumentException(
+                    "--out must name a file in a folder that exists, and " + out + " does not");
+        }
+        ClusterApi api = cluster.wholeCluster();
+        SqlTable table = Tables.find(api, name);
+        Path partial =
+                folder.resolve(".surety-export-" + ProcessHandle.current().pid() + ".partial");
+        partial.toFile().deleteOnExit();
+        if (table.kind() == SqlTable.Kind.TASK) {
+            writeResults(api, table, partial, format);
+        } else {
+            writeSaved(api, table, partial, format);
+        }
+        try (FileChannel file = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+            file.force(true);
+        }
+        Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+        if (incompleteResults > 0) {
+            System.err.printf(
+                    Locale.ROOT, "Warning: %,d results withhold some or all of their rows.%n", incompleteResults);
+        }
+        System.out.printf(Locale.ROOT, "Wrote %,d rows to %s.%n", rows, out);
+        return 0;
+    }
+
+    /** A reply's lines come in any order, so one that is cut short cannot be resumed. */
+    private void writeSaved(ClusterApi api, SqlTable table, Path file, FileExport.Format format)
+            throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            Past past = range.open(api, name);
+            try (past) {
+                new FileExport(table, inPieces(past::next), this::count).write(file, format);
+                return;
+            } catch (SuretyException e) {
+                if (!e.code().retryable() || attempt == ATTEMPTS) {
+                    throw e;
+                }
+                Progress.logWithTime("Starting again, since " + e.detail());
+                rows = 0;
+            }
+        }
+    }
+
+    private void writeResults(ClusterApi api, SqlTable table, Path file, FileExport.Format format)
+            throws IOException, InterruptedException {
+        if (range.asOf != null) {
+            throw new IllegalArgumentException(name + " is a task, and --as-of is for a table");
+        }
+        Optional<Long> until = range.until == null ? newestResult(api) : Optional.of(range.until.getEpochSecond());
+        Instant from = range.from;
+        long first = from == null ? Long.MIN_VALUE : Math.ceilDiv(from.toEpochMilli(), 1000);
+        if (range.until != null && until.orElseThrow() < first) {
+            throw new IllegalArgumentException("--until is before --from");
+        } else if (until.isEmpty() || until.get() < first) {
+            new FileExport(table, inPieces(Optional::empty), this::count).write(file, format);
+            return;
+        }
+        try (Results results = Results.of(api.urls(), api.credentials(), name)
+                .from(first)
+                .until(until.get())
+                .key(range.keyValues())
+                .skipEmpty()
+                .open()) {
+            new FileExport(table, inPieces(() -> nextOf(results)), this::count).write(file, format);
+        }
+    }
+
+    private Optional<Long> newestResult(ClusterApi api) throws InterruptedException {
+        try (Results newest = Results.of(api.urls(), api.credentials(), name)
+                .rows(Results.RowMode.NONE)
+                .limit(1)
+                .open()) {
+            return newest.startsAtFirst() ? Optional.empty() : newest.next().map(Results.Line::windowEnd);
+        }
+    }
+
+    private Optional<String> nextOf(Results results) {
+        try {
+            Optional<String> line = results.next().map(Results.Line::json);
+            incompleteResults +=
+                    line.filter(json -> json.contains("\"complete\":false")).isPresent() ? 1 : 0;
+            return line;
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("the export was interrupted", e);
+        }
+    }
+
+    private static Supplier<byte[]> inPieces(Supplier<Optional<String>> lines) {
+        return () -> {
+            StringBuilder piece = new StringBuilder();
+            while (piece.length() < PIECE_CHARS) {
+                Optional<String> line = lines.get();
+                if (line.isEmpty()) {
+                    break;
+                }
+                piece.append(line.get()).append('\n');
+            }
+            return piece.toString().getBytes(UTF_8);
+        };
+    }
+
+    private void count(long more) {
+        rows += more;
+        if (System.nanoTime() - toldNs >= PROGRESS_NS) {
+            toldNs = System.nanoTime();
+            Progress.logWithTime(String.format(Locale.ROOT, "%,d rows so far", rows));
+        }
+    }
+}
