@@ -510,25 +510,28 @@ public final class ReadingBatch {
             PackedLongs.write(out, values, 0, size);
             Arrays.setAll(values, row -> isNull(row, column) ? 1 : 0);
             PackedLongs.write(out, values, 0, size);
-        } else if (isSentInCodes(column)) {
-            long[] codes = new long[size];
-            Arrays.setAll(codes, row -> NullCodes.codeOf(longs[column][row]));
-            PackedLongs.write(out, codes, 0, size);
         } else {
-            PackedLongs.write(out, longs[column], 0, size);
+            writeNumbers(out, column, 0, size);
+        }
+    }
+
+    /** Some rows of a column that is neither text nor a table's value. */
+    public void writeNumbers(ByteWriter out, int column, int from, int count) {
+        if (isSentInCodes(column)) {
+            long[] codes = new long[count];
+            Arrays.setAll(codes, row -> NullCodes.codeOf(longs[column][from + row]));
+            PackedLongs.write(out, codes, 0, count);
+        } else {
+            PackedLongs.write(out, longs[column], from, count);
         }
     }
 
     /** Replaces a column by what {@link #writeColumn} wrote for a batch of this size. One that may be left out is null if no bytes are left. */
     public void readColumn(ByteReader in, int column) {
-        if (column >= requiredColumns && in.remaining() == 0) {
-            Arrays.fill(longs[column], 0, size, streamsNull());
-            return;
-        }
         if (isText[column]) {
             PackedStrings.read(in, strings[column], size);
         } else {
-            PackedLongs.read(in, longs[column], 0, size);
+            readNumbers(in, column, 0, size);
         }
         if (schema.isTableValue(column) && isText[column]) {
             for (int row = 0; row < size; row++) {
@@ -536,10 +539,18 @@ public final class ReadingBatch {
             }
         } else if (schema.isTableValue(column)) {
             readNulls(in, column);
-        } else if (isSentInCodes(column)) {
-            for (int row = 0; row < size; row++) {
-                longs[column][row] = NullCodes.valueOf(longs[column][row]);
-            }
+        }
+    }
+
+    /** Likewise undoes {@link #writeNumbers}. */
+    public void readNumbers(ByteReader in, int column, int from, int count) {
+        if (column >= requiredColumns && in.remaining() == 0) {
+            Arrays.fill(longs[column], from, from + count, streamsNull());
+            return;
+        }
+        PackedLongs.read(in, longs[column], from, count);
+        for (int row = from; isSentInCodes(column) && row < from + count; row++) {
+            longs[column][row] = NullCodes.valueOf(longs[column][row]);
         }
     }
 

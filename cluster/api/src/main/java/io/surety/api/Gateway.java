@@ -5,6 +5,8 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.NumberedFormat;
+import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +120,15 @@ public interface Gateway {
 
     /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */
     CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited);
+
+    /**
+     * Like {@link #ingest}, and tells the ids of the batch's keys where it can. Only this takes a {@link NumberedFormat}, so a
+     * sender that may not name every key is served by the other, which answers one with {@code stale_ids}.
+     */
+    default CompletableFuture<Taught> ingestAndTeach(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return ingest(streamId, partition, batch, waited).thenApply(verdicts -> new Taught(verdicts, Taught.NO_IDS));
+    }
 
     /** For a batch that has just come in, or that had no row in the future when it did. */
     default CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {

@@ -42,6 +42,7 @@ import io.surety.platform.Platform;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -198,6 +199,12 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         return batches.call(() -> member().requests().ingest(streamId, partition, batch, waited));
+    }
+
+    @Override
+    public CompletableFuture<Taught> ingestAndTeach(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return batches.call(() -> member().requests().ingest(streamId, partition, batch, waited, true));
     }
 
     @Override

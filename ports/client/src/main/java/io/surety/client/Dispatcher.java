@@ -29,6 +29,7 @@ final class Dispatcher {
     private final String stream;
     private final long streamId;
     private final Outbox outbox;
+    private final LearnedIds ids;
     private final Horizon horizon;
     private final Nodes nodes;
     private final ClientOptions options;
@@ -49,6 +50,9 @@ final class Dispatcher {
         this.stream = stream;
         this.streamId = route.id();
         this.outbox = outbox;
+        this.ids = new LearnedIds(
+                route.schema(),
+                Math.min(options.maxPendingBytes(), Runtime.getRuntime().maxMemory() / 16));
         this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
@@ -118,6 +122,7 @@ final class Dispatcher {
                 if (ScopedId.local(route.id()) == ScopedId.local(streamId) && !nodes.lostClusterOf(streamId)) {
                     horizon.answer(request, awaited, clock, route.schema().aheadMs());
                     horizon.noteRemember(route.schema().rememberMs());
+                    ids.follow(route.schema());
                     follow(route);
                 }
             }
@@ -147,7 +152,7 @@ final class Dispatcher {
                         && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
             if (!lanes.containsKey(target.number())) {
-                Lane lane = new Lane(streamId, target, outbox, horizon, nodes, options);
+                Lane lane = new Lane(streamId, target, outbox, ids, horizon, nodes, options);
                 lane.succeed(lanes.values());
                 lanes.put(target.number(), lane);
             }

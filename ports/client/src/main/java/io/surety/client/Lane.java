@@ -7,6 +7,7 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
+import io.surety.protocol.numbered.NumberedWriter.Written;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's batches in flight. A batch is sent again for three reasons only: its node said so, its node stopped
- * answering pings, or the partition has a new leader. Owned by the client's loop.
+ * One partition's batches in flight. A batch is sent again for three reasons only: its node said so or asked for
+ * its keys, its node stopped answering pings, or the partition has a new leader. Owned by the client's loop.
  */
 final class Lane {
     private static final long SLOW_NS = Duration.ofMillis(150).toNanos();
@@ -45,10 +46,10 @@ final class Lane {
 
     /** A batch with no verdicts yet. The first sure answer counts, whichever attempt it belongs to. */
     private static final class Flight {
-        final MergedBatch batch;
-        final byte[] encoded;
+        final Outgoing batch;
         final long latestMs;
         final long startedNs;
+        Written written;
 
         @Nullable
         NodeLink node;
@@ -71,9 +72,9 @@ final class Lane {
         @Nullable
         Verdicts unconfirmed;
 
-        Flight(MergedBatch batch, byte[] encoded, long startedNs, long sightingRequest) {
+        Flight(Outgoing batch, Written written, long startedNs, long sightingRequest) {
             this.batch = batch;
-            this.encoded = encoded;
+            this.written = written;
             this.latestMs = batch.readings.latestMs();
             this.sightingRequest = sightingRequest;
             this.startedNs = startedNs;
@@ -105,6 +106,7 @@ final class Lane {
     private final int partition;
     private final HashRange keys;
     private final Outbox outbox;
+    private final LearnedIds ids;
     private final Horizon horizon;
     private final Nodes nodes;
     private final ClientOptions options;
@@ -132,11 +134,19 @@ final class Lane {
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
 
-    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Horizon horizon, Nodes nodes, ClientOptions options) {
+    Lane(
+            long streamId,
+            StreamRoute.Target target,
+            Outbox outbox,
+            LearnedIds ids,
+            Horizon horizon,
+            Nodes nodes,
+            ClientOptions options) {
         this.streamId = streamId;
         this.partition = target.number();
         this.keys = target.keys();
         this.outbox = outbox;
+        this.ids = ids;
         this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
@@ -186,13 +196,13 @@ final class Lane {
         }
         predecessors.removeIf(Lane::drained);
         while (predecessors.isEmpty() && flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
-            MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
+            Outgoing batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
                 foundNothing = true;
                 caughtUpNs = nowNs;
                 break;
             }
-            flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
+            flights.add(new Flight(batch, charged(batch, ids.encode(batch, partition)), nowNs, horizon.nextRequest()));
             nextBatchNs = nextTickNs(nowNs);
             send(flights.getLast());
         }
@@ -307,6 +317,12 @@ final class Lane {
         return node == null ? nodes.firstAlive(avoid) : node;
     }
 
+    private Written charged(Outgoing batch, Written written) {
+        outbox.charge(
+                batch, written.bytes().length + (written.numbered() > 0 ? (long) Integer.BYTES * batch.size() : 0));
+        return written;
+    }
+
     private void send(Flight flight) {
         NodeLink node = chooseNode();
         Horizon.Seen seen = horizon.covering(flight.latestMs, flight.sightingRequest);
@@ -316,18 +332,20 @@ final class Lane {
             flight.atLarge++;
             flight.firstClockMs = Math.min(flight.firstClockMs, seen.sighting().clockMs());
             flight.lastTimeMs = Math.max(flight.lastTimeMs, seen.lastTimeMs());
+            Written written = flight.written;
             node.request(
                     new Message.Ingest(
                             streamId,
                             partition,
-                            flight.encoded,
+                            written.bytes(),
                             seen.sighting(),
-                            seen.asked() >= flight.sightingRequest),
-                    reply -> receive(flight, attempt, node, reply));
+                            seen.asked() >= flight.sightingRequest,
+                            written.numbered() > 0 || ids.areWanted()),
+                    reply -> receive(flight, attempt, written, node, reply));
         }
     }
 
-    private void receive(Flight flight, int attempt, NodeLink node, Message reply) {
+    private void receive(Flight flight, int attempt, Written written, NodeLink node, Message reply) {
         if (!flights.contains(flight) || flight.unconfirmed != null) {
             return;
         }
@@ -339,7 +357,9 @@ final class Lane {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
-            List<Verdicts.Run> doubtful = flight.doubtful(judged.verdicts(), false);
+            ids.learn(flight.batch, partition, written, judged.ids());
+            Verdicts verdicts = written.inSourceOrder(judged.verdicts());
+            List<Verdicts.Run> doubtful = flight.doubtful(verdicts, false);
             if (attempt < flight.attempt && doubtful.stream().anyMatch(run -> !run.forgotten())) {
                 // A later attempt goes by a later clock, and its answer will be sure.
                 return;
@@ -350,11 +370,16 @@ final class Lane {
             backoffNs = 0;
             setWindow(windowRows + flight.batch.size());
             if (doubtful.stream().anyMatch(Verdicts.Run::forgotten)) {
-                flight.unconfirmed = judged.verdicts();
+                flight.unconfirmed = verdicts;
                 flight.sightingRequest = horizon.nextRequest();
             } else {
-                outbox.complete(land(flight), judged.verdicts(), doubtful);
+                outbox.complete(land(flight), verdicts, doubtful);
             }
+            dispatch();
+        } else if (attempt == flight.attempt && refusal == ErrorCode.STALE_IDS && written.numbered() > 0) {
+            flight.written = charged(flight.batch, ids.forgetAndEncode(flight.batch, partition));
+            flight.sightingRequest = horizon.nextRequest();
+            flight.node = null;
             dispatch();
         } else if (attempt == flight.attempt) {
             failed(

@@ -39,7 +39,7 @@ final class Outbox {
     /** A partition's unsent batches. */
     private static final class Backlog {
         final int partition;
-        final ArrayDeque<MergedBatch> batches = new ArrayDeque<>();
+        final ArrayDeque<Outgoing> batches = new ArrayDeque<>();
 
         /** The size at which a batch takes no further send. */
         int fullRows = PROMPT_ROWS;
@@ -101,7 +101,7 @@ final class Outbox {
     }
 
     /** @param inFlight a partition's batches, if it has stopped giving verdicts; none once it goes on */
-    synchronized void noteStalled(int partition, List<MergedBatch> inFlight) {
+    synchronized void noteStalled(int partition, List<? extends MergedBatch> inFlight) {
         if (inFlight.isEmpty()) {
             stalledBytes.remove(partition);
         } else {
@@ -156,37 +156,50 @@ final class Outbox {
         return unsent.computeIfAbsent(partition, Backlog::new);
     }
 
-    private ArrayDeque<MergedBatch> queueOf(int partition) {
+    private ArrayDeque<Outgoing> queueOf(int partition) {
         return backlogOf(partition).batches;
     }
 
     CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
-        // Senders hash their rows side by side, before they take the lock.
-        Layout seen = layout;
-        return add(batch, seen, sort(batch, seen), wakeDispatcher);
+        return add(batch, null, wakeDispatcher);
     }
 
-    private static RowsByRange sort(ReadingBatch batch, Layout by) {
-        return new RowsByRange(batch, by.routing, by.byRange.size());
+    /** @param handles one for each row, or null if the rows have their keys */
+    CompletableFuture<Verdicts> add(ReadingBatch batch, KeyHandle @Nullable [] handles, Runnable wakeDispatcher) {
+        // Senders hash their rows side by side, before they take the lock.
+        Layout seen = layout;
+        return add(batch, handles, seen, sort(batch, handles, seen), wakeDispatcher);
+    }
+
+    private static RowsByRange sort(ReadingBatch batch, KeyHandle @Nullable [] handles, Layout by) {
+        return new RowsByRange(batch, handles, by.routing, by.byRange.size());
     }
 
     private synchronized CompletableFuture<Verdicts> add(
-            ReadingBatch batch, Layout seen, RowsByRange presorted, Runnable wakeDispatcher) {
+            ReadingBatch batch,
+            KeyHandle @Nullable [] handles,
+            Layout seen,
+            RowsByRange presorted,
+            Runnable wakeDispatcher) {
         awaitRoom(batch);
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
             send.answered(0);
         }
-        RowsByRange sorted = seen.equals(layout) ? presorted : sort(batch, layout);
+        RowsByRange sorted = seen.equals(layout) ? presorted : sort(batch, handles, layout);
         for (int index = 0; index < batch.size(); ) {
             int range = sorted.rangeAt(index);
             Backlog backlog = layout.byRange.get(range);
             int wanted = sorted.endOf(range) - index;
-            MergedBatch last = openBatch(backlog, send, wanted);
+            Outgoing last = openBatch(backlog, send, wanted);
             int count = Math.min(wanted, maxBatchRows - last.size());
             long heldBytes = last.heapBytes();
-            last.add(send, batch, sorted.rows(), index, count);
+            if (handles == null) {
+                last.add(send, batch, sorted.rows(), index, count);
+            } else {
+                last.add(send, batch, handles, sorted.rows(), index, count);
+            }
             room.take(last.heapBytes() - heldBytes);
             if (last.size() == maxBatchRows) {
                 last.seal();
@@ -202,14 +215,14 @@ final class Outbox {
         return send.future;
     }
 
-    private MergedBatch openBatch(Backlog backlog, Send send, int rows) {
-        MergedBatch last = backlog.batches.peekLast();
+    private Outgoing openBatch(Backlog backlog, Send send, int rows) {
+        Outgoing last = backlog.batches.peekLast();
         if (last != null && !last.sealed() && last.size() < backlog.fullRows) {
             return last;
         }
         // Growing would copy every row again, but room that is never filled counts against the bound.
         long likelyRows = Math.min(backlog.lastTakenRows * 5L / 4, spareRows / unsent.size());
-        MergedBatch fresh = new MergedBatch(
+        Outgoing fresh = new Outgoing(
                 schema,
                 64 + Math.clamp(likelyRows, Math.min(rows, maxBatchRows), maxBatchRows),
                 last != null && last.endsWith(send));
@@ -227,9 +240,9 @@ final class Outbox {
      * @param due whether the batch interval has passed
      * @param idle whether all its earlier batches are answered
      */
-    synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
+    synchronized @Nullable Outgoing take(int partition, boolean due, boolean idle) {
         Backlog backlog = backlogOf(partition);
-        MergedBatch next = backlog.batches.peek();
+        Outgoing next = backlog.batches.peek();
 
         if (next == null || !(due || isPressing(next, backlog, idle)) || (next.continuation && !idle)) {
             return null;
@@ -245,14 +258,10 @@ final class Outbox {
                 || (idle && batch.size() >= PROMPT_ROWS && batch.lastSendsRows() >= PROMPT_ROWS);
     }
 
-    /** The bytes to send for a batch that has been taken. They are kept for resending, and so count too. */
-    byte[] encode(MergedBatch batch) {
-        byte[] encoded = batch.readings.encode();
-        synchronized (this) {
-            batch.addHeapBytes(encoded.length);
-            room.take(encoded.length);
-        }
-        return encoded;
+    /** Counts what is kept for resending a batch that has been taken. */
+    synchronized void charge(MergedBatch batch, long bytes) {
+        batch.addHeapBytes(bytes);
+        room.take(bytes);
     }
 
     /** Completes a batch, except for the sends with rows in those of its runs that another attempt may have saved. */

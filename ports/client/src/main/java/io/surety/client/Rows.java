@@ -4,6 +4,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Spaces;
+import io.surety.protocol.StreamSchema;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -30,25 +31,43 @@ public final class Rows {
         }
         int row = batch.addRow();
         for (int index = 0; index < values.length; index++) {
-            Column column = columns.get(index);
-            try {
-                if (values[index] == null) {
-                    batch.setNull(row, index);
-                } else if (column.type().kind() == ColumnType.Kind.VARCHAR && values[index] instanceof String text) {
-                    batch.strings(index)[row] = text;
-                } else {
-                    long value =
-                            toLong(column.type(), values[index], batch.schema().identifies(index));
-                    batch.longs(index)[row] = value;
-                    if (batch.isNull(row, index)) {
-                        throw new ArithmeticException("it stands for null");
-                    }
+            set(batch, row, index, values[index]);
+        }
+    }
+
+    /** One row that has only a key, with its texts cleaned. */
+    static ReadingBatch ofKey(StreamSchema schema, Object... key) {
+        if (key.length != schema.keyColumns().size()) {
+            throw new IllegalArgumentException(
+                    key.length + " values for a key of " + schema.keyColumns().size() + " columns");
+        }
+        ReadingBatch batch = new ReadingBatch(schema, 1);
+        int row = batch.addRow();
+        for (int part = 0; part < key.length; part++) {
+            set(batch, row, schema.keyColumns().get(part), key[part]);
+        }
+        return withCleanTexts(batch);
+    }
+
+    /** Of the last row, which it drops if the value does not fit. */
+    private static void set(ReadingBatch batch, int row, int index, @Nullable Object given) {
+        Column column = batch.schema().columns().get(index);
+        try {
+            if (given == null) {
+                batch.setNull(row, index);
+            } else if (column.type().kind() == ColumnType.Kind.VARCHAR && given instanceof String text) {
+                batch.strings(index)[row] = text;
+            } else {
+                long value = toLong(column.type(), given, batch.schema().identifies(index));
+                batch.longs(index)[row] = value;
+                if (batch.isNull(row, index)) {
+                    throw new ArithmeticException("it stands for null");
                 }
-            } catch (ArithmeticException | IllegalArgumentException e) {
-                batch.truncate(row);
-                throw new IllegalArgumentException(
-                        "column " + column.name() + ": " + values[index] + " does not fit " + column.type(), e);
             }
+        } catch (ArithmeticException | IllegalArgumentException e) {
+            batch.truncate(row);
+            throw new IllegalArgumentException(
+                    "column " + column.name() + ": " + given + " does not fit " + column.type(), e);
         }
     }
 
@@ -83,6 +102,9 @@ public final class Rows {
     private static long toLong(ColumnType type, @Nullable Object value, boolean exact) {
         if (type.kind() == ColumnType.Kind.TIMESTAMP && value instanceof Instant time) {
             return time.toEpochMilli();
+        }
+        if (type.kind() == ColumnType.Kind.BIGINT && (value instanceof Long || value instanceof Integer)) {
+            return ((Number) value).longValue();
         }
         if ((type.kind() == ColumnType.Kind.BIGINT || type.kind() == ColumnType.Kind.DECIMAL)
                 && value instanceof Number number) {

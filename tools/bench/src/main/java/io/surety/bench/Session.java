@@ -71,6 +71,7 @@ public final class Session implements AutoCloseable {
         tally = new Tally(voltline.latenessSeconds() * 1000L);
         sink = switch (settings.protocol()) {
             case NATIVE -> new NativeSink(api);
+            case HANDLES -> new NativeSink(api, trace.plugCount());
             case HTTP -> new HttpSink(api);
             case MQTT, MQTT_JSON -> new MqttSink(api, trace, settings.protocol().payload());
         };

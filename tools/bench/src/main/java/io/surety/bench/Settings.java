@@ -36,6 +36,8 @@ public record Settings(
     /** How readings are sent. */
     public enum Protocol {
         NATIVE,
+        /** The Java client too, with a handle for each plug. */
+        HANDLES,
         HTTP,
         MQTT,
         MQTT_JSON;

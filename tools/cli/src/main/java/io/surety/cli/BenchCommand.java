@@ -90,7 +90,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--protocol",
             paramLabel = "NAME",
-            description = "native, http, mqtt or mqtt_json. Default: mqtt for reconnect, otherwise native.")
+            description =
+                    "native, handles (native, with a handle for each plug), http, mqtt or mqtt_json. Default: mqtt for reconnect, otherwise native.")
     private Settings.@Nullable Protocol protocol;
 
     @Option(names = "--rows", paramLabel = "MODE", description = "changes (the default) or all.")

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
-public final class MergedBatch {
+public class MergedBatch {
     // What objects take on the heap, rounded up. A piece is charged for its send's future and verdicts too.
     private static final int BATCH_BYTES = 1024;
     private static final int PIECE_BYTES = 240;
@@ -86,10 +86,15 @@ public final class MergedBatch {
 
     /** Adds the rows that {@code rows[first, first + count)} name. */
     public void add(Sender send, ReadingBatch from, int[] rows, int first, int count) {
-        makeRoom(send, count);
         for (int index = first; textColumns.length > 0 && index < first + count; index++) {
             chargeTexts(from, rows[index]);
         }
+        addWithoutTexts(send, from, rows, first, count);
+    }
+
+    /** The same, for rows whose texts are yet to be set. */
+    protected final void addWithoutTexts(Sender send, ReadingBatch from, int[] rows, int first, int count) {
+        makeRoom(send, count);
         System.arraycopy(rows, first, rowsInSend, size(), count);
         readings.addRows(from, rows, first, count);
     }

@@ -18,20 +18,20 @@ public final class IdSteps {
 
     /** All of a batch's, after their number. */
     public static void writeCounted(ByteWriter out, int[] ids) {
-        write(out.putVarint(ids.length), ids, ids.length);
+        write(out.putVarint(ids.length), ids, 0, ids.length);
     }
 
     public static int[] readCounted(ByteReader in) {
         int[] ids = new int[in.getCount(Math.min(ReadingBatch.MAX_ROWS, PackedLongs.mostValuesIn(in.remaining())))];
-        read(in, ids, ids.length);
+        read(in, ids, 0, ids.length);
         return ids;
     }
 
-    public static void write(ByteWriter out, int[] ids, int rows) {
+    public static void write(ByteWriter out, int[] ids, int first, int rows) {
         long[] steps = new long[Math.min(PAGE, rows)];
         long previous = 0;
-        for (int from = 0, last = -1; from < rows; from += PAGE) {
-            int size = Math.min(PAGE, rows - from);
+        for (int from = first, last = -1; from < first + rows; from += PAGE) {
+            int size = Math.min(PAGE, first + rows - from);
             long anyBits = 0;
             for (int i = 0; i < size; i++) {
                 steps[i] = (long) ids[from + i] - last - 1;
@@ -48,11 +48,11 @@ public final class IdSteps {
     }
 
     /** The ids may be any ints. */
-    public static void read(ByteReader in, int[] ids, int rows) {
+    public static void read(ByteReader in, int[] ids, int first, int rows) {
         long[] steps = new long[Math.min(PAGE, rows)];
         long previous = 0;
-        for (int from = 0, id = -1; from < rows; from += PAGE) {
-            int size = Math.min(PAGE, rows - from);
+        for (int from = first, id = -1; from < first + rows; from += PAGE) {
+            int size = Math.min(PAGE, first + rows - from);
             if (PackedLongs.readPage(in, steps, 0, size, previous) && steps[0] == 0) {
                 fillRun(ids, from, size, id + 1);
                 id += size;

@@ -5,15 +5,22 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A stream's batch with ids in place of some keys. The numbered rows come first, by second and then by id, so that an id
  * takes few bits and a replica walks its arrays in order. The strangers follow, with their keys.
  *
- * <pre>batch = 3, rows, columns, {@link Proof}, the strangers as a batch or nothing, times, {@link IdSteps}, other columns but keys</pre>
+ * <pre>
+ * batch = 3, rows, columns, {@link Proof}, the strangers as a batch or nothing, parts
+ * part  = rows, length as 4 bytes, times, {@link IdSteps}, the other columns but keys
+ * </pre>
+ *
+ * A part ends with a second, so that a leader can cut off late ones without encoding anything.
  */
 public final class NumberedFormat {
     /** The id of a stranger. */
@@ -21,6 +28,9 @@ public final class NumberedFormat {
 
     /** Every id fits in so many. */
     public static final int ID_BITS = 22;
+
+    /** Seconds with fewer rows share a part, whose head would cost more than they do. */
+    private static final int FEWEST_PART_ROWS = 32;
 
     private final StreamSchema schema;
     private final int[] lastColumns;
@@ -44,6 +54,17 @@ public final class NumberedFormat {
                 throw new MalformedBytesException("it is numbered, but none of its rows is");
             }
             return count;
+        }
+    }
+
+    private record Part(int rows, ByteReader columns) {
+        static Part next(ByteReader in, int mostRows) {
+            int rows = in.getCount(mostRows);
+            int length = in.getInt();
+            if (rows == 0) {
+                throw new MalformedBytesException("a part of it has no rows");
+            }
+            return new Part(rows, new ByteReader(in.array(), in.skip(length), length));
         }
     }
 
@@ -75,13 +96,50 @@ public final class NumberedFormat {
             return ReadingBatch.slidesOf(schema, encoded);
         }
         Head head = Head.of(encoded);
-        return Stream.concat(
-                        ReadingBatch.slidesOfColumn(head.rest, head.numbered()).stream(),
-                        head.strangers.length == 0
-                                ? Stream.empty()
-                                : ReadingBatch.slidesOf(schema, head.strangers).stream())
-                .distinct()
-                .toList();
+        Set<Long> slides = new LinkedHashSet<>();
+        for (int left = head.numbered(); left > 0; ) {
+            Part part = Part.next(head.rest, left);
+            slides.addAll(ReadingBatch.slidesOfColumn(part.columns, part.rows));
+            left -= part.rows;
+        }
+        if (head.strangers.length > 0) {
+            slides.addAll(ReadingBatch.slidesOf(schema, head.strangers));
+        }
+        return List.copyOf(slides);
+    }
+
+    /** How many of a batch's first rows, up to a limit, can be {@link #cut} off. Its last part cannot. */
+    public static int mostToCut(byte[] numbered, int limit) {
+        Head head = Head.of(numbered);
+        int most = Math.min(limit, head.numbered() - 1);
+        for (int rows = 0; ; ) {
+            int more = Part.next(head.rest, head.rows).rows;
+            if (rows + more > most) {
+                return rows;
+            }
+            rows += more;
+        }
+    }
+
+    /** The batch without its first rows, and with no proof. */
+    public static byte[] cut(byte[] numbered, int rows) {
+        Head head = Head.of(numbered);
+        ByteReader in = head.rest;
+        for (int left = rows; left > 0; ) {
+            left -= Part.next(in, left).rows;
+        }
+        ByteWriter start = writeHead(new ByteWriter(), head.rows - rows, head.columns, 0, head.strangers);
+        byte[] rest = Arrays.copyOf(start.toBytes(), start.size() + in.remaining());
+        System.arraycopy(numbered, in.skip(0), rest, start.size(), in.remaining());
+        return rest;
+    }
+
+    private static ByteWriter writeHead(ByteWriter out, int rows, int columns, long proof, byte[] strangers) {
+        return out.putByte(ReadingBatch.NUMBERED_VERSION)
+                .putVarint(rows)
+                .putVarint(columns)
+                .putLong(proof)
+                .putBytes(strangers);
     }
 
     /** The columns that numbered rows have, but for the time. */
@@ -91,16 +149,25 @@ public final class NumberedFormat {
 
     byte[] write(ReadingBatch numbered, int[] ids, ReadingBatch strangers, long proof) {
         byte[] keyed = strangers.size() == 0 ? new byte[0] : strangers.encode();
-        ByteWriter out = new ByteWriter(64 + keyed.length + numbered.size() * (3 + 3 * lastColumns.length))
-                .putByte(ReadingBatch.NUMBERED_VERSION)
-                .putVarint(numbered.size() + strangers.size())
-                .putVarint(schema.columns().size())
-                .putLong(proof)
-                .putBytes(keyed);
-        numbered.writeColumn(out, schema.timeColumn());
-        IdSteps.write(out, ids, numbered.size());
-        for (int column : lastColumns) {
-            numbered.writeColumn(out, column);
+        int rows = numbered.size();
+        ByteWriter out = writeHead(
+                new ByteWriter(64 + keyed.length + rows * (3 + 3 * lastColumns.length)),
+                rows + strangers.size(),
+                schema.columns().size(),
+                proof,
+                keyed);
+        long[] timesMs = numbered.longs(schema.timeColumn());
+        for (int from = 0, to; from < rows; from = to) {
+            to = endOfSecond(timesMs, Math.min(rows, from + FEWEST_PART_ROWS) - 1, rows);
+            int start = out.putVarint(to - from).putInt(0).size();
+            numbered.writeNumbers(out, schema.timeColumn(), from, to - from);
+            IdSteps.write(out, ids, from, to - from);
+            for (int column : lastColumns) {
+                numbered.writeNumbers(out, column, from, to - from);
+            }
+            int end = out.size();
+            out.resize(start - Integer.BYTES);
+            out.putInt(end - start).resize(end);
         }
         return out.toBytes();
     }
@@ -122,17 +189,12 @@ public final class NumberedFormat {
                     + schema.columns().size());
         }
         rows.resize(head.numbered());
-        rows.readColumn(in, schema.timeColumn());
-        IdSteps.read(in, ids, rows.size());
-        for (int column : lastColumns) {
-            if ((column < head.columns) != (in.remaining() > 0)) {
-                throw new MalformedBytesException("its bytes are not those of " + head.columns + " columns");
-            }
-            rows.readColumn(in, column);
+        for (int from = 0; from < rows.size(); ) {
+            Part part = Part.next(in, rows.size() - from);
+            read(part, head.columns, rows, ids, from);
+            from += part.rows;
         }
-        if (in.remaining() > 0) {
-            throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
-        }
+        requireEnd(in);
         strangers.truncate(0);
         if (head.strangers.length > 0) {
             strangers.load(head.strangers);
@@ -140,17 +202,35 @@ public final class NumberedFormat {
         }
     }
 
+    private void read(Part part, int columns, ReadingBatch rows, int[] ids, int from) {
+        ByteReader in = part.columns;
+        rows.readNumbers(in, schema.timeColumn(), from, part.rows);
+        IdSteps.read(in, ids, from, part.rows);
+        for (int column : lastColumns) {
+            if ((column < columns) != (in.remaining() > 0)) {
+                throw new MalformedBytesException("its bytes are not those of " + columns + " columns");
+            }
+            rows.readNumbers(in, column, from, part.rows);
+        }
+        requireEnd(in);
+    }
+
+    private static void requireEnd(ByteReader in) {
+        if (in.remaining() > 0) {
+            throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
+        }
+    }
+
     /** Throws {@link MalformedBytesException} unless the first rows are in order, with no id below 0. Returns the highest id. */
     public static int requireOrder(long[] timesMs, int[] ids, int rows) {
         int highest = NO_ID;
         for (int from = 0, to; from < rows; from = to) {
-            long startMs = timesMs[from] - Math.floorMod(timesMs[from], 1000);
-            to = endOfSecond(timesMs, from, rows, startMs);
+            to = endOfSecond(timesMs, from, rows);
             int falls = ids[from];
             for (int row = from + 1; row < to; row++) {
                 falls |= ids[row] | (ids[row] - ids[row - 1]);
             }
-            if (falls < 0 || (to < rows && timesMs[to] < startMs)) {
+            if (falls < 0 || (to < rows && timesMs[to] < timesMs[from])) {
                 throw new MalformedBytesException("its rows are not in the order of their seconds and ids");
             }
             highest = Math.max(highest, ids[to - 1]);
@@ -158,7 +238,8 @@ public final class NumberedFormat {
         return highest;
     }
 
-    private static int endOfSecond(long[] timesMs, int from, int rows, long startMs) {
+    private static int endOfSecond(long[] timesMs, int from, int rows) {
+        long startMs = timesMs[from] - Math.floorMod(timesMs[from], 1000);
         int row = from + 1;
         while (row < rows && Long.compareUnsigned(timesMs[row] - startMs, 1000) < 0) {
             row++;

@@ -4,6 +4,7 @@ import static io.surety.protocol.numbered.NumberedFormat.NO_ID;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdicts;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -41,6 +42,20 @@ public final class NumberedWriter {
     public record Written(byte[] bytes, int numbered, IntUnaryOperator sourceRow) {
         public static Written withKeys(byte[] bytes) {
             return new Written(bytes, 0, IntUnaryOperator.identity());
+        }
+
+        /** Turns the verdicts of these bytes into those of the batch. */
+        public Verdicts inSourceOrder(Verdicts verdicts) {
+            if (numbered == 0 || verdicts.runs().isEmpty()) {
+                return verdicts;
+            }
+            Verdicts.Builder source = new Verdicts.Builder();
+            for (Verdicts.Run run : verdicts.runs()) {
+                for (int row = run.first(); row <= run.last(); row++) {
+                    source.add(sourceRow.applyAsInt(row), run.verdict(), run.detail());
+                }
+            }
+            return source.build(verdicts.rows());
         }
     }
 

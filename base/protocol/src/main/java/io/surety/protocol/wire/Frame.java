@@ -11,6 +11,8 @@ import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.numbered.IdSteps;
+import io.surety.protocol.numbered.Taught;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 
@@ -76,15 +78,19 @@ public record Frame(long requestId, Message message) {
                         .putVarint(ingest.streamId())
                         .putVarint(ingest.partition())
                         .putBytes(ingest.batch());
-                write(out, ingest.since()).putBoolean(ingest.whole());
+                write(out, ingest.since()).putBoolean(ingest.whole()).putBoolean(ingest.learnsIds());
             }
             case Message.Waiting waiting ->
                 RouteCodec.writeList(
                         out.putByte(WAITING).putVarint(waiting.streamId()).putVarint(waiting.partition()),
                         waiting.slides(),
                         out::putSigned);
-            case Message.Judged judged ->
+            case Message.Judged judged -> {
                 out.putByte(JUDGED).putBytes(judged.verdicts().encode());
+                if (judged.ids().length > 0) {
+                    IdSteps.writeCounted(out, judged.ids());
+                }
+            }
             case Message.Failure failure ->
                 out.putByte(FAILURE).putString(failure.code().wireName()).putString(failure.detail());
         }
@@ -119,11 +125,18 @@ public record Frame(long requestId, Message message) {
             }
             case INGEST ->
                 new Message.Ingest(
-                        in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes(), readSighting(in), readFlag(in));
+                        in.getVarint(),
+                        in.getCount(Integer.MAX_VALUE),
+                        in.getBytes(),
+                        readSighting(in),
+                        readFlag(in),
+                        readFlag(in));
             case WAITING ->
                 new Message.Waiting(
                         in.getVarint(), in.getCount(Integer.MAX_VALUE), RouteCodec.readList(in, in::getSigned));
-            case JUDGED -> new Message.Judged(Verdicts.decode(in.getBytes()));
+            case JUDGED ->
+                new Message.Judged(
+                        Verdicts.decode(in.getBytes()), in.remaining() > 0 ? IdSteps.readCounted(in) : Taught.NO_IDS);
             case FAILURE -> new Message.Failure(ErrorCode.ofWireName(in.getString()), in.getString());
             default -> throw new MalformedBytesException("unknown kind of message " + kind);
         };
@@ -134,7 +147,7 @@ public record Frame(long requestId, Message message) {
         return out.putSigned(sighting.clockMs()).putVarint(sighting.adopted());
     }
 
-    // Sightings and flags come last, and may be left out.
+    // Sightings, flags and ids come last, and may be left out.
     private static Sighting readSighting(ByteReader in) {
         return in.remaining() == 0 ? Sighting.NONE : new Sighting(in.getSigned(), in.getCount(Integer.MAX_VALUE));
     }

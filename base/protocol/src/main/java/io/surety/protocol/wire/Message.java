@@ -5,6 +5,7 @@ import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.Taught;
 import java.util.List;
 
 /** What a {@link Frame} carries. Each request gets one reply, in any order. */
@@ -37,8 +38,14 @@ public sealed interface Message {
      * Asks a node to save one partition's encoded batch. The reply is {@link Judged}.
      *
      * @param whole whether the sender had every row before it asked for the sighting, with {@code latestClock}
+     * @param learnsIds whether the reply should have the ids of its keys, which later batches may use in their place
      */
-    record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) implements Message {}
+    record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole, boolean learnsIds)
+            implements Message {
+        public Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) {
+            this(streamId, partition, batch, since, whole, false);
+        }
+    }
 
     /** Says that the sender is held up with a partition's readings of these slides. The reply is a {@link Pong}. */
     record Waiting(long streamId, int partition, List<Long> slides) implements Message {
@@ -46,8 +53,12 @@ public sealed interface Message {
         public static final int EVERY_PARTITION = Integer.MAX_VALUE;
     }
 
-    /** The verdicts of an {@link Ingest}. */
-    record Judged(Verdicts verdicts) implements Message {}
+    /** The verdicts of an {@link Ingest}, and ids as in {@link Taught}. */
+    record Judged(Verdicts verdicts, int[] ids) implements Message {
+        public Judged(Verdicts verdicts) {
+            this(verdicts, Taught.NO_IDS);
+        }
+    }
 
     /** The reply to any request that failed. */
     record Failure(ErrorCode code, String detail) implements Message {

@@ -1,5 +1,7 @@
 package io.surety.simulation.clients;
 
+import io.surety.api.Gateway;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -23,8 +25,10 @@ final class Sender {
     private final StreamClock clock;
     private final StreamRoute route;
     private final int partition;
+    private final KnownIds ids = new KnownIds();
     private List<Reading> waiting = new ArrayList<>();
     private int inFlight;
+    private int attempts;
 
     Sender(Calls calls, History history, StreamClock clock, StreamRoute route, int partition) {
         this.calls = calls;
@@ -57,8 +61,11 @@ final class Sender {
         int firstAttempt = history.attempts.size();
         readings.forEach(
                 reading -> history.attempts.add(new Attempt(reading, earliestMs, Long.MAX_VALUE, null, false)));
-        CompletableFuture<Verdicts> reply =
-                calls.cluster().gateway(node).ingest(route.id(), partition, encode(readings));
+        Gateway gateway = calls.cluster().gateway(node);
+        // Every fourth attempt is like those of senders that learn no ids.
+        CompletableFuture<Verdicts> reply = ++attempts % 4 == 0
+                ? gateway.ingest(route.id(), partition, batchOf(readings).encode())
+                : ids.send(gateway, route.id(), partition, batchOf(readings));
         // Verdicts that come after the sender has given up must be true as well.
         calls.await(
                 reply,
@@ -74,7 +81,7 @@ final class Sender {
                     flush();
                 },
                 failure -> {
-                    if (!failure.code().retryable()) {
+                    if (!failure.code().retryable() && failure.code() != ErrorCode.STALE_IDS) {
                         throw Calls.unexpected(failure);
                     }
                     calls.afterBackoff(() -> send(
@@ -125,7 +132,7 @@ final class Sender {
         }
     }
 
-    private byte[] encode(List<Reading> readings) {
+    private ReadingBatch batchOf(List<Reading> readings) {
         ReadingBatch batch = new ReadingBatch(route.schema(), readings.size());
         for (Reading reading : readings) {
             int row = batch.addRow();
@@ -134,6 +141,6 @@ final class Sender {
             batch.longs(2)[row] = (Long) reading.key().get(1);
             batch.longs(3)[row] = reading.value();
         }
-        return batch.encode();
+        return batch;
     }
 }

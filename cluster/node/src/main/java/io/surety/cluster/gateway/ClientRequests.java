@@ -34,6 +34,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,9 +238,14 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return ingest(streamId, partition, batch, waited, false).thenApply(Taught::verdicts);
+    }
+
+    public CompletableFuture<Taught> ingest(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited, boolean teaches) {
         StreamEntry known = control.map().stream(streamId).orElse(null);
         if (known != null && known.start() != null && hasColumnsOf(known, batch)) {
-            return ingest(known, partition, batch, waited);
+            return ingest(known, partition, batch, waited, teaches);
         }
         return Async.then(
                 loop,
@@ -248,7 +254,8 @@ public final class ClientRequests {
                         state.map().stream(streamId).orElseThrow(() -> notFound("such stream any more")),
                         partition,
                         batch,
-                        waited));
+                        waited,
+                        teaches));
     }
 
     public PastReads past() {
@@ -259,8 +266,8 @@ public final class ClientRequests {
         return Async.then(loop, currentTask(name), task -> subscriptions.start(task, query));
     }
 
-    private CompletableFuture<Verdicts> ingest(
-            StreamEntry stream, int partition, byte[] batch, @Nullable Waited waited) {
+    private CompletableFuture<Taught> ingest(
+            StreamEntry stream, int partition, byte[] batch, @Nullable Waited waited, boolean teaches) {
         if (stream.start() == null) {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
@@ -284,7 +291,7 @@ public final class ClientRequests {
                 partition,
                 batch,
                 pushBack == null
-                        ? router.ingest(stream, partition, batch, waited)
+                        ? router.ingest(stream, partition, batch, waited, teaches)
                         : CompletableFuture.failedFuture(new SuretyException(ErrorCode.OVERLOADED, pushBack)));
     }
 

@@ -10,6 +10,7 @@ import io.surety.control.catalog.StreamEntry;
 import io.surety.control.view.ControlView;
 import io.surety.ingest.Receipt;
 import io.surety.ingest.Stamp;
+import io.surety.ingest.log.SentBatch;
 import io.surety.mesh.Async;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
@@ -24,6 +25,8 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.numbered.NumberedFormat;
+import io.surety.protocol.numbered.Taught;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +66,8 @@ final class IngestRouter {
         this.stalls = new Stalls(links, control);
     }
 
-    CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch, @Nullable Waited waited) {
+    CompletableFuture<Taught> ingest(
+            StreamEntry stream, int number, byte[] batch, @Nullable Waited waited, boolean teaches) {
         Stalls.Moment beforeStall = stalls.beforeRecent();
         Stalls.Moment earliest = stalls.earliestArrival();
         Stalls.Moment latest = stalls.now();
@@ -81,14 +85,22 @@ final class IngestRouter {
                 .filter(partition ->
                         ownsAllOpenSlides(stream, partition, stamp.sent().clockMs()))
                 .orElse(null);
+        if (NumberedFormat.isNumbered(batch) && (addressed == null || !teaches)) {
+            return CompletableFuture.failedFuture(SentBatch.staleIds());
+        }
         CompletableFuture<Receipt> receipt = addressed != null
-                ? delivery.sendAsAddressed(addressed, batch, stamp)
+                ? delivery.send(addressed, batch, stamp, teaches)
                 : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), stamp));
-        return receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)))
-                .thenCompose(settled -> delivery.confirmFuture(settled.verdicts(), batch)
-                        // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
-                        .thenCompose(_ -> control.current())
-                        .thenCompose(state -> delivery.answer(find(state, stream.id()), settled, batch)));
+        return receipt.thenCompose(first -> {
+            Supplier<ReadingBatch> rows = () -> delivery.read(batch, first);
+            return delivery.withoutMisrouted(first, addressed, rows)
+                    .thenCompose(routed -> delivery.settle(routed, rows))
+                    .thenCompose(settled -> delivery.confirmFuture(settled.verdicts(), rows)
+                            // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
+                            .thenCompose(_ -> control.current())
+                            .thenCompose(state -> delivery.answer(find(state, stream.id()), settled, rows)))
+                    .thenApply(verdicts -> new Taught(verdicts, first.lesson().ids()));
+        });
     }
 
     /** Safe on any loop. */
@@ -200,17 +212,21 @@ final class IngestRouter {
         }
 
         /** A partition calls the rows of others invalid, so only then need the batch be read. */
-        CompletableFuture<Receipt> sendAsAddressed(PartitionEntry partition, byte[] batch, Stamp stamp) {
-            return send(partition, batch, stamp)
-                    .thenCompose(receipt -> receipt.verdicts().count(Verdict.INVALID) == 0
-                            ? CompletableFuture.completedFuture(receipt)
-                            : Async.call(
-                                    loop,
-                                    () -> CompletableFuture.completedFuture(
-                                            Misrouted.handBack(receipt, partition.keys(), decode(batch)))));
+        CompletableFuture<Receipt> withoutMisrouted(
+                Receipt receipt, @Nullable PartitionEntry addressed, Supplier<ReadingBatch> batch) {
+            return addressed == null || receipt.verdicts().count(Verdict.INVALID) == 0
+                    ? CompletableFuture.completedFuture(receipt)
+                    : Async.call(
+                            loop,
+                            () -> CompletableFuture.completedFuture(
+                                    Misrouted.handBack(receipt, addressed.keys(), batch.get())));
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {
+            return send(partition, batch, stamp, false);
+        }
+
+        CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp, boolean teaches) {
             return links.leaders()
                     .call(
                             stream.groupOf(partition.number()),
@@ -218,7 +234,7 @@ final class IngestRouter {
                             deadlineMs - nowMs(),
                             batch.length / RETRY_BYTES_A_MS,
                             PartitionCalls.INGEST,
-                            new PartitionCalls.Send(stamp, batch))
+                            new PartitionCalls.Send(stamp, batch, teaches))
                     .thenApply(reply -> {
                         Receipt receipt = reply.value();
                         Verdicts verdicts = receipt.verdicts();
@@ -291,7 +307,7 @@ final class IngestRouter {
         }
 
         /** No more rounds follow, so rows that were sent back can now be left to their sender's next try. */
-        CompletableFuture<Verdicts> answer(StreamEntry latest, Receipt receipt, byte[] batch) {
+        CompletableFuture<Verdicts> answer(StreamEntry latest, Receipt receipt, Supplier<ReadingBatch> batch) {
             if (receipt.sentBack().isEmpty()) {
                 return CompletableFuture.completedFuture(receipt.verdicts());
             }
@@ -300,7 +316,7 @@ final class IngestRouter {
                             loop,
                             () -> Async.all(
                                     loop,
-                                    split(latest, decode(batch).select(rows)).stream()
+                                    split(latest, batch.get().select(rows)).stream()
                                             .map(part -> forget(
                                                     latest.partition(part.partition())
                                                             .orElseThrow(),
@@ -342,7 +358,7 @@ final class IngestRouter {
          * A partition's clock may be behind that of a node which has taken in an earlier attempt, and will let it save the
          * row. A manual clock may be far behind, so only the controller knows how far any node can have come.
          */
-        CompletableFuture<Verdicts> confirmFuture(Verdicts verdicts, byte[] batch) {
+        CompletableFuture<Verdicts> confirmFuture(Verdicts verdicts, Supplier<ReadingBatch> batch) {
             if (verdicts.count(Verdict.FUTURE) == 0) {
                 return CompletableFuture.completedFuture(verdicts);
             }
@@ -352,7 +368,7 @@ final class IngestRouter {
                             .thenApply(_ -> requireTimeAt(stream, stalls.now()).clockMs());
             return Async.map(loop, newestMs, clockMs -> {
                 long lastMs = clockMs + stream.schema().aheadMs();
-                long[] timesMs = decode(batch).longs(stream.schema().timeColumn());
+                long[] timesMs = batch.get().longs(stream.schema().timeColumn());
                 if (verdicts.runs().stream()
                         .filter(run -> run.verdict() == Verdict.FUTURE)
                         .flatMapToInt(run -> IntStream.rangeClosed(run.first(), run.last()))
@@ -362,6 +378,19 @@ final class IngestRouter {
                 }
                 return verdicts;
             });
+        }
+
+        /** Only the leader knows a numbered batch's keys, so then only {@link Receipt#rowsToRead} are right. */
+        ReadingBatch read(byte[] batch, Receipt first) {
+            if (!NumberedFormat.isNumbered(batch)) {
+                return decode(batch);
+            }
+            int[] rows = first.rowsToRead();
+            int[] places = new int[first.verdicts().rows()];
+            for (int place = 0; place < rows.length; place++) {
+                places[rows[place]] = place;
+            }
+            return decode(first.lesson().rowsToRead()).select(places);
         }
 
         ReadingBatch decode(byte[] batch) {

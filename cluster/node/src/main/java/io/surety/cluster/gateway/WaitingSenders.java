@@ -9,9 +9,9 @@ import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Links;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
-import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.numbered.NumberedFormat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ final class WaitingSenders {
 
         List<Long> slides() {
             try {
-                slides = slides == null ? ReadingBatch.slidesOf(stream.schema(), batch) : slides;
+                slides = slides == null ? NumberedFormat.slidesOf(stream.schema(), batch) : slides;
             } catch (MalformedBytesException _) {
                 slides = List.of();
             }

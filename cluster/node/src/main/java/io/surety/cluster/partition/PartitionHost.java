@@ -137,7 +137,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, PartitionListene
                         throw SuretyException.unavailable(loss);
                     }
                     return partition.withColumnsOf(
-                            List.of(send.batch()), () -> partition.ingest(send.batch(), send.stamp()));
+                            List.of(send.batch()), () -> partition.ingest(send.batch(), send.stamp(), send.teaches()));
                 }));
         office.serve(PartitionOrders.FENCE, handover::fence);
         PartitionCapture capture = new PartitionCapture(links, loop, blocks.id(), partition);

@@ -86,15 +86,15 @@ public final class PartitionCalls {
     /** Asks for what some keys have in a slide that has closed early. */
     public record EarlySlideRequest(FeedId blocks, HashRange keys, long slide) {}
 
-    /** A client's batch. */
-    public record Send(Stamp stamp, byte[] batch) {}
+    /** A client's batch, and whether its receipt should have a lesson. */
+    public record Send(Stamp stamp, byte[] batch, boolean teaches) {}
 
     public static final Method<Send, Receipt> INGEST = new Method<>(
             "ingest",
             Network.Lane.BULK,
             new Codec<>(
-                    (out, send) -> send.stamp.write(out).putBytes(send.batch),
-                    in -> new Send(Stamp.read(in), in.getBytes())),
+                    (out, send) -> send.stamp.write(out).putBytes(send.batch).putBoolean(send.teaches),
+                    in -> new Send(Stamp.read(in), in.getBytes(), in.getBoolean())),
             new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
 
     public static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(

@@ -35,7 +35,7 @@ public final class OldBatch {
         strangers.resize(strangerRows.length);
         readings.resize(rows);
         PackedLongs.read(in, strangerRows, 0, strangerRows.length);
-        IdSteps.read(in, ids, rows);
+        IdSteps.read(in, ids, 0, rows);
         List<Integer> keyColumns = readings.schema().keyColumns();
         for (int column = 0; column < readings.schema().columns().size(); column++) {
             (keyColumns.contains(column) ? strangers : readings).readColumn(in, column);

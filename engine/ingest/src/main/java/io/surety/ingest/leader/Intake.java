@@ -33,26 +33,25 @@ public final class Intake {
 
     /** The reply is completed only on the partition's loop. */
     public void accept(
-            byte[] batch, List<Column> nullable, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
+            byte[] batch,
+            List<Column> nullable,
+            Stamp stamp,
+            long arrivalMs,
+            boolean teaches,
+            CompletableFuture<Receipt> reply) {
         try {
             int rows = admit(batch);
             desk = desk.current(nullable);
             int bytes = batch.length;
             count(1, rows, bytes);
             var _ = reply.whenComplete((_, _) -> count(-1, -rows, -bytes));
-            new Submission(desk, rows, stamp, arrivalMs, reply).start(batch);
+            new Submission(desk, rows, stamp, arrivalMs, teaches ? batch : null, reply).start(batch);
         } catch (MalformedBytesException malformed) {
             reply.completeExceptionally(
                     new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage()));
         } catch (SuretyException refusal) {
             reply.completeExceptionally(refusal);
         }
-    }
-
-    /** Adds its lesson to the receipt of a batch. Call it on the loop, as the reply is completed. */
-    public Receipt teach(byte[] batch, Receipt receipt) {
-        return receipt.with(Lessons.of(
-                batch, receipt, desk.machine(), desk.schema(), desk.loop().buffers()));
     }
 
     private int admit(byte[] batch) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 final class Lessons {
     private Lessons() {}
 
+    /** Throws if it must name a key that has lost its id meanwhile. */
     static Receipt.Lesson of(
             byte[] batch, Receipt receipt, PartitionMachine machine, StreamSchema schema, Buffers buffers) {
         SentBatch sent = BatchBuffers.of(buffers, schema).sent();
@@ -25,13 +26,16 @@ final class Lessons {
         if (strangers.length > 0 && !schema.ofTable()) {
             ids = Arrays.copyOf(
                     sent.load(strangers).findIds(keys), sent.readings().size());
+            machine.activeIds().keepThosePast(machine.activeAfter(machine.clockMs()), ids, 0, ids.length);
         }
         int[] rows = NumberedFormat.isNumbered(batch) ? receipt.rowsToRead() : new int[0];
         if (rows.length == 0) {
             return new Receipt.Lesson(ids, new byte[0]);
         }
-        long floor = machine.store().floor();
-        ReadingBatch keyed = sent.load(batch, keys, floor, floor).decoded().select(rows, keys);
+        ReadingBatch keyed = sent.load(
+                        batch, machine.activeIds(), machine.store().floor())
+                .decoded()
+                .select(rows, keys);
         // The router may not have heard of the newest columns, but it knows the sender's.
         int nullable = (int) ReadingBatch.columnCount(batch) - schema.requiredColumns();
         ReadingBatch asSent =

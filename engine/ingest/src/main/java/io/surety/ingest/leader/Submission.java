@@ -18,7 +18,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.storage.MissingSlidesException;
-import io.surety.storage.block.HashKeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,6 +29,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's batch at the leader, until every row has its verdict. Rows that are on time go through the log, and again
@@ -77,6 +78,10 @@ final class Submission {
     private final int requestSize;
     private final Stamp stamp;
     private final long arrivalMs;
+
+    /** The client's bytes, if it learns ids. */
+    private final byte @Nullable [] taught;
+
     private final CompletableFuture<Receipt> reply;
     private final Receipt.Builder receipt;
     private final Queue<LateRows> late = new ArrayDeque<>();
@@ -89,27 +94,33 @@ final class Submission {
     /** Rows that wait for loans, and have yet to have their turn. */
     private final Queue<Deferred> queued = new ArrayDeque<>();
 
-    Submission(Desk desk, int rows, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
+    Submission(
+            Desk desk,
+            int rows,
+            Stamp stamp,
+            long arrivalMs,
+            byte @Nullable [] taught,
+            CompletableFuture<Receipt> reply) {
         this.desk = desk;
         this.machine = desk.machine;
         this.requestSize = rows;
         this.stamp = stamp;
         this.arrivalMs = arrivalMs;
+        this.taught = taught;
         this.reply = reply;
         receipt = new Receipt.Builder(rows);
     }
 
     void start(byte[] batch) {
-        HashKeyTable keys = machine.store().keys();
         SentBatch sent = BatchBuffers.of(desk.loop.buffers(), desk.schema)
                 .sent()
-                .load(batch, keys, machine.store().floor(), machine.activeAfter(arrivalMs));
+                .load(batch, machine.activeIds(), machine.activeAfter(arrivalMs));
         if (desk.checks.hasText()) {
             refuseMalformedKeys(sent);
         }
         searchedSpills = machine.spills().needed().through();
         if (machine.spills().oldestSlide() != Long.MAX_VALUE) {
-            sent.dropIds(keys);
+            sent.dropIds(machine.store().keys());
         }
         SpillSearch search = new SpillSearch(machine, desk.checks, sent.readings());
         if (search.done()) {
@@ -149,7 +160,12 @@ final class Submission {
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
         int lateCount = countBefore(openFromMs, timesMs, readings.size());
-        if (lateCount > readings.size() / ROWS_TO_A_LATE_ONE && desk.checks.allValid(sent.decoded())) {
+        int fewRows = readings.size() / ROWS_TO_A_LATE_ONE;
+        int cut = sent.mostToCut(openFromMs);
+        if (cut > 0 && lateCount - cut <= fewRows && desk.checks.allValid(sent.decoded())) {
+            takeLate(sent, IntStream.range(0, cut).toArray());
+            sent.cut(cut);
+        } else if (lateCount > fewRows && desk.checks.allValid(sent.decoded())) {
             Verdicts allLate = LateRows.ifAllLate(machine, desk.details, sent, Math.max(arrivalMs, machine.clockMs()));
             if (allLate != null && allLate.rows() == requestSize) {
                 reply.complete(new Receipt(allLate, List.of(), List.of()));
@@ -160,14 +176,7 @@ final class Submission {
             for (int row = 0; row < readings.size(); row++) {
                 (timesMs[row] < openFromMs ? lateRows : openRows).add(row);
             }
-            int[] taken = lateRows.toIntArray();
-            late.add(new LateRows(
-                    machine,
-                    desk.details,
-                    timesMs,
-                    taken,
-                    requestRow,
-                    rows -> sent.decoded().select(rows, machine.store().keys())));
+            takeLate(sent, lateRows.toIntArray());
             if (openRows.isEmpty()
                     && late.element().newestSlide() <= machine.store().closedThrough()) {
                 judgeLateThen(this::finish);
@@ -179,6 +188,17 @@ final class Submission {
         desk.proposer.keepOpenFor(arrivalMs, reply);
         desk.proposer.offer(
                 commandOf(sent, arrivalMs), sent.readings().size(), this::ruled, reply::completeExceptionally);
+    }
+
+    private void takeLate(SentBatch sent, int[] rows) {
+        ReadingBatch readings = sent.readings();
+        late.add(new LateRows(
+                machine,
+                desk.details,
+                readings.longs(readings.schema().timeColumn()),
+                rows,
+                requestRow,
+                some -> sent.decoded().select(some, machine.store().keys())));
     }
 
     /** The log has the rows in another order. */
@@ -345,7 +365,15 @@ final class Submission {
     }
 
     private void finish() {
-        reply.complete(receipt.build());
+        Receipt built = receipt.build();
+        try {
+            reply.complete(
+                    taught == null
+                            ? built
+                            : built.with(Lessons.of(taught, built, machine, desk.schema, desk.loop.buffers())));
+        } catch (SuretyException _) {
+            fail(ErrorCode.UNAVAILABLE, "renumbered its keys meanwhile");
+        }
     }
 
     private void fail(ErrorCode code, String why) {

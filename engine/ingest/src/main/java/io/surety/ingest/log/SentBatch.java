@@ -8,6 +8,7 @@ import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.numbered.NumberedFormat;
 import io.surety.protocol.numbered.NumberedWriter;
 import io.surety.storage.block.HashKeyTable;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class SentBatch {
     /** The sender's own, until its rows are changed. */
     private byte @Nullable [] bytes;
 
+    private int cutRows;
     private boolean lookedUp;
     private IntUnaryOperator rowOfLogged = IntUnaryOperator.identity();
 
@@ -48,7 +50,8 @@ public final class SentBatch {
      *
      * @throws SuretyException unless each id is that of the key which the sender means
      */
-    public SentBatch load(byte[] sent, HashKeyTable keys, long floor, long activeAfter) {
+    public SentBatch load(byte[] sent, ActiveIds active, long activeAfter) {
+        HashKeyTable keys = active.keys();
         decode(sent);
         int numbered = batch.numbered();
         if (numbered == 0) {
@@ -59,8 +62,8 @@ public final class SentBatch {
                 || keys.proofOf(batch.ids(), numbered) != NumberedFormat.proofOf(sent)) {
             throw staleIds();
         }
-        if (!allHaveReadingsPast(activeAfter, keys)) {
-            if (!allHaveReadingsPast(floor, keys)) {
+        if (!active.allArePast(activeAfter, batch.ids(), numbered)) {
+            if (!active.allArePast(active.floor(), batch.ids(), numbered)) {
                 throw staleIds();
             }
             dropIds(keys);
@@ -74,21 +77,13 @@ public final class SentBatch {
 
     private void decode(byte[] sent) {
         bytes = sent;
+        cutRows = 0;
         lookedUp = false;
         batch.decode(sent);
         ReadingBatch readings = readings();
         if (readings.hasRanks() && IntStream.range(0, readings.size()).anyMatch(readings::isVoid)) {
             throw new MalformedBytesException("a rank is marked as void, which only the table decides");
         }
-    }
-
-    private boolean allHaveReadingsPast(long slide, HashKeyTable keys) {
-        int[] ids = batch.ids();
-        boolean all = true;
-        for (int row = 0, numbered = batch.numbered(); row < numbered; row++) {
-            all &= keys.hasReadingPast(ids[row], slide);
-        }
-        return all;
     }
 
     public NumberedBatch decoded() {
@@ -109,6 +104,25 @@ public final class SentBatch {
         }
     }
 
+    /** How many of the first rows are before a time, and can be {@link #cut} off. */
+    public int mostToCut(long beforeMs) {
+        if (bytes == null || batch.numbered() == 0 || batch.hasManyStrangers()) {
+            return 0;
+        }
+        long[] timesMs = readings().longs(readings().schema().timeColumn());
+        int early = 0;
+        while (early < batch.numbered() && timesMs[early] < beforeMs) {
+            early++;
+        }
+        return early == 0 ? 0 : NumberedFormat.mostToCut(bytes, early);
+    }
+
+    /** Leaves its first rows out of the log, though not out of {@link #readings}. Only {@link #encode} may follow. */
+    public void cut(int rows) {
+        bytes = NumberedFormat.cut(Objects.requireNonNull(bytes), rows);
+        cutRows = rows;
+    }
+
     /** Keeps some rows, which ascend. */
     public void keep(int[] rows) {
         batch.keep(rows);
@@ -126,16 +140,18 @@ public final class SentBatch {
     }
 
     /** The log's bytes. They are the sender's own if it has numbered its rows, or they are a table's, whose order matters. */
-    public byte[] encode(HashKeyTable keys, long activeAfter) {
+    public byte[] encode(ActiveIds active, long activeAfter) {
         ReadingBatch readings = readings();
         rowOfLogged = IntUnaryOperator.identity();
         if (readings.schema().ofTable()) {
             return bytes == null ? readings.encode() : bytes;
         } else if (bytes != null && !batch.hasManyStrangers()) {
+            int first = cutRows;
+            rowOfLogged = row -> first + row;
             return bytes;
         }
-        int[] ids = findIds(keys);
-        keys.keepActive(ids, batch.numbered(), readings.size() - batch.numbered(), activeAfter);
+        int[] ids = findIds(active.keys());
+        active.keepThosePast(activeAfter, ids, batch.numbered(), readings.size());
         lookedUp = false;
         NumberedWriter.Written written = writer.write(readings, ids, 0);
         rowOfLogged = written.sourceRow();

@@ -10,6 +10,7 @@ import io.surety.ingest.Stamp;
 import io.surety.ingest.Timetable;
 import io.surety.ingest.Timing;
 import io.surety.ingest.hold.EarlyCloses;
+import io.surety.ingest.log.ActiveIds;
 import io.surety.ingest.log.Command;
 import io.surety.ingest.log.Entry;
 import io.surety.ingest.log.SentBatch;
@@ -38,6 +39,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     private final PartitionState state;
     private final EntryRunner runner;
     private final Footprint footprint;
+    private final ActiveIds activeIds;
     private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
             (_, _) -> CompletableFuture.completedFuture(false);
 
@@ -60,6 +62,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
         state = new PartitionState(spec, log, spillLog, hashSeed);
         runner = new EntryRunner(state);
         footprint = new Footprint(state.store, listener::mostCachedBytes);
+        activeIds = new ActiveIds(state.store);
         state.store.whenCached(this::reportSize);
     }
 
@@ -69,6 +72,10 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
 
     public BlockStore store() {
         return state.store;
+    }
+
+    public ActiveIds activeIds() {
+        return activeIds;
     }
 
     public boolean lacksAnyOf(List<Column> nullable) {
@@ -248,8 +255,7 @@ public final class PartitionMachine implements ReplicatedMachine<Object> {
     /** At the leader, makes the command for a client's batch. */
     public Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs, long searchedSpills) {
         long activeAfter = activeAfter(arrivalMs);
-        return new Command.Ingest(
-                stamp, arrivalMs, sent.encode(state.store.keys(), activeAfter), searchedSpills, activeAfter);
+        return new Command.Ingest(stamp, arrivalMs, sent.encode(activeIds, activeAfter), searchedSpills, activeAfter);
     }
 
     /**

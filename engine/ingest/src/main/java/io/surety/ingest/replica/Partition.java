@@ -117,13 +117,18 @@ public final class Partition {
 
     /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
     public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
+        return ingest(batch, stamp, false);
+    }
+
+    /** @param teaches whether the receipt should have a {@link Receipt.Lesson} */
+    public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp, boolean teaches) {
         if (upgradeCheck.isDue()) {
             return withClock((reply, _) -> upgradeCheck.await(
                     batch.length,
-                    () -> loop.when(ingest(batch, stamp), reply::complete, reply::completeExceptionally),
+                    () -> loop.when(ingest(batch, stamp, teaches), reply::complete, reply::completeExceptionally),
                     reply::completeExceptionally));
         }
-        return withClock((reply, clockMs) -> intake.accept(batch, context.nullable(), stamp, clockMs, reply));
+        return withClock((reply, clockMs) -> intake.accept(batch, context.nullable(), stamp, clockMs, teaches, reply));
     }
 
     /**

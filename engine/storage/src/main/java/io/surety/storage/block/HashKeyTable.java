@@ -171,18 +171,6 @@ public final class HashKeyTable implements KeyTable {
         return run;
     }
 
-    /** Among ids[from, from + count), replaces by ABSENT those whose keys have no reading past a slide. */
-    public void keepActive(int[] ids, int from, int count, long slide) {
-        if (slide < oldestNewest) {
-            return;
-        }
-        for (int row = from; row < from + count; row++) {
-            if (ids[row] != ABSENT && !hasReadingPast(ids[row], slide)) {
-                ids[row] = ABSENT;
-            }
-        }
-    }
-
     /** The {@link Proof} of a batch that means the present keys by its first ids, which are below the limit. */
     public long proofOf(int[] ids, int count) {
         return index.proofOf(ids, count);

@@ -153,17 +153,41 @@ final class KeyIndex {
         }
         slots.firstIds(hashes, count, ids, from);
         for (int part = 0; part < parts; part++) {
-            long[] column = batch.longs(keyColumns[part]);
-            String[] text = batch.strings(keyColumns[part]);
-            boolean numeric = !isText[part];
-            for (int i = 0; i < count; i++) {
-                int id = ids[from + i];
-                if (id != ABSENT
-                        && (numeric
-                                ? records[id * parts + part] != column[from + i]
-                                : !text[from + i].equals(texts[part][id]))) {
-                    ids[from + i] = find(batch, from + i);
-                }
+            if (isText[part]) {
+                confirmTexts(batch, part, from, count, ids);
+            } else {
+                confirmNumbers(batch, part, from, count, ids);
+            }
+        }
+    }
+
+    private void confirmNumbers(ReadingBatch batch, int part, int from, int count, int[] ids) {
+        for (int i = 0; i < count && records.length > 0; i++) {
+            hashes[i] = records[Math.max(0, ids[from + i]) * parts + part];
+        }
+        long[] column = batch.longs(keyColumns[part]);
+        for (int i = 0; i < count; i++) {
+            if (hashes[i] != column[from + i] && ids[from + i] != ABSENT) {
+                ids[from + i] = find(batch, from + i);
+            }
+        }
+    }
+
+    /** A known text is three loads away. */
+    private void confirmTexts(ReadingBatch batch, int part, int from, int count, int[] ids) {
+        @Nullable String[] known = new String[count];
+        for (int i = 0; i < count; i++) {
+            known[i] = ids[from + i] == ABSENT ? null : texts[part][ids[from + i]];
+        }
+        for (int i = 0; i < count; i++) {
+            String text = known[i];
+            hashes[i] = text == null ? -1 : text.length();
+        }
+        String[] column = batch.strings(keyColumns[part]);
+        for (int i = 0; i < count; i++) {
+            String text = column[from + i];
+            if (ids[from + i] != ABSENT && (hashes[i] != text.length() || !text.equals(known[i]))) {
+                ids[from + i] = find(batch, from + i);
             }
         }
     }

@@ -150,13 +150,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
             case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
             case Message.FindRoute find ->
                 gateway.route(find.stream()).thenCompose(route -> withClock(route, find.latestClock()));
-            case Message.Ingest ingest ->
-                gateway.ingest(
-                                ScopedId.resolve(gateway.clusterId(), ingest.streamId()),
-                                ingest.partition(),
-                                ingest.batch(),
-                                new Waited.OnTheWay(ingest.since(), ingest.whole()))
-                        .thenApply(Message.Judged::new);
+            case Message.Ingest ingest -> ingest(ingest);
             case Message.Waiting waiting ->
                 gateway.senderWaits(
                                 ScopedId.resolve(gateway.clusterId(), waiting.streamId()),
@@ -165,6 +159,17 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                         .thenApply(_ -> new Message.Pong());
             default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
         };
+    }
+
+    /** The only way by which ids reach a sender, or come from one. An id can name any key of its partition. */
+    private CompletableFuture<Message> ingest(Message.Ingest ingest) {
+        long streamId = ScopedId.resolve(gateway.clusterId(), ingest.streamId());
+        Waited waited = new Waited.OnTheWay(ingest.since(), ingest.whole());
+        return ingest.learnsIds()
+                ? gateway.ingestAndTeach(streamId, ingest.partition(), ingest.batch(), waited)
+                        .thenApply(taught -> new Message.Judged(taught.verdicts(), taught.ids()))
+                : gateway.ingest(streamId, ingest.partition(), ingest.batch(), waited)
+                        .thenApply(Message.Judged::new);
     }
 
     private CompletableFuture<Message> withClock(StreamRoute route, boolean latest) {
@@ -195,7 +200,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private Message failure(OptionalLong stream, SuretyException failure) {
-        if (failure.code() != ErrorCode.MISDIRECTED) {
+        if (failure.code() != ErrorCode.MISDIRECTED && failure.code() != ErrorCode.STALE_IDS) {
             stream.ifPresent(id -> gateway.refusals().countRequest(ScopedId.local(id), failure));
         }
         return new Message.Failure(failure.code(), failure.detail());

@@ -28,12 +28,15 @@ import io.surety.protocol.SentBackException;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times the batches that clients of every protocol send through a node. Nothing is paid for each reading. */
@@ -81,16 +84,33 @@ public final class MeteredGateway implements Gateway {
         return ingest(streamId, partition, batch, waited, new BitSet(0));
     }
 
+    @Override
+    public CompletableFuture<Taught> ingestAndTeach(
+            long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return counted(
+                streamId,
+                new BitSet(0),
+                () -> node.ingestAndTeach(streamId, partition, batch, waited),
+                Taught::verdicts);
+    }
+
     /** Leaves the refusals of tentative rows to {@link #countRefused}, since they need not be final. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
     public CompletableFuture<Verdicts> ingest(
             long streamId, int partition, byte[] batch, @Nullable Waited waited, BitSet tentative) {
+        return counted(
+                streamId, tentative, () -> node.ingest(streamId, partition, batch, waited), verdicts -> verdicts);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
+    private <T> CompletableFuture<T> counted(
+            long streamId, BitSet tentative, Supplier<CompletableFuture<T>> send, Function<T, Verdicts> verdictsOf) {
         long startedNs = System.nanoTime();
-        return node.ingest(streamId, partition, batch, waited)
-                .handle((verdicts, thrown) -> thrown == null
-                        ? count(streamId, verdicts, 0, tentative, startedNs).thenApply(_ -> verdicts)
+        return send.get()
+                .handle((answer, thrown) -> thrown == null
+                        ? count(streamId, verdictsOf.apply(answer), 0, tentative, startedNs)
+                                .thenApply(_ -> answer)
                         : countFailure(streamId, thrown, tentative, startedNs)
-                                .thenCompose(_ -> CompletableFuture.<Verdicts>failedFuture(thrown)))
+                                .thenCompose(_ -> CompletableFuture.<T>failedFuture(thrown)))
                 .thenCompose(counted -> counted);
     }
 

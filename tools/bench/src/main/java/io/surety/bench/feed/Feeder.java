@@ -144,14 +144,14 @@ public final class Feeder implements AutoCloseable {
             Parcel parcel = next;
             long sinceMs = delayCountsFromMs(parcel);
             batch.truncate(0);
-            if (parcel.fromPlug() < plugsSent.applyAsInt(parcel.second())) {
-                trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch);
-            }
+            int[] plugs = parcel.fromPlug() < plugsSent.applyAsInt(parcel.second())
+                    ? trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch)
+                    : new int[0];
             if (batch.size() == 0) {
                 settle(parcel, null);
                 continue;
             }
-            var _ = sink.send(batch)
+            var _ = sink.send(batch, plugs)
                     .thenAccept(verdicts -> {
                         long delayMs = System.currentTimeMillis() - sinceMs;
                         listeners.forEach(listener -> listener.answered(parcel, verdicts, delayMs));

@@ -12,6 +12,11 @@ public interface Sink extends AutoCloseable {
     /** Takes a batch of the plug trace, which the caller may reuse once this returns. Blocks while too much is unanswered. */
     CompletableFuture<Verdicts> send(ReadingBatch batch) throws InterruptedException;
 
+    /** The same, given each row's plug. */
+    default CompletableFuture<Verdicts> send(ReadingBatch batch, int[] plugs) throws InterruptedException {
+        return send(batch);
+    }
+
     /** Abandons what is unanswered. */
     @Override
     void close();
