@@ -57,7 +57,10 @@ final class Results {
 
     static List<JsonNode> read(SimulatedCluster cluster, int node, String task, ResultQuery query) {
         Simulation simulation = cluster.simulation();
-        Subscription subscription = simulation.await(cluster.gateway(node).subscribe(task, query));
+        return readAll(simulation, simulation.await(cluster.gateway(node).subscribe(task, query)));
+    }
+
+    static List<JsonNode> readAll(Simulation simulation, Subscription subscription) {
         List<JsonNode> results = new ArrayList<>();
         for (byte[] lines = simulation.await(subscription.next());
                 lines.length > 0;

@@ -8,6 +8,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.protocol.numbered.NumberedFormat;
 import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +158,13 @@ public interface Gateway {
 
     /** Reads a stream or table back. Only closed seconds are read, so the same query always gives the same lines. */
     CompletableFuture<PastLines> read(String stream, PastQuery query);
+
+    /**
+     * The results that a task would have given from one window_end through another. The query runs until they are read or closed.
+     *
+     * @param ticket as for {@link #apply}
+     */
+    CompletableFuture<Subscription> query(TaskDefinition task, long from, long until, Ticket ticket);
 
     /** The budget to which requests and replies are charged. */
     HeapBudget heap();

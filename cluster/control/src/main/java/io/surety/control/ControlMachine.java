@@ -264,7 +264,9 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private boolean take(List<Decision> decisions) {
         for (Decision decision : decisions) {
             Decided entry = decided.get(decision.feed.toString());
-            if (entry == null || entry.through != decision.span.after()) {
+            if (entry == null
+                    || entry.through != decision.span.after()
+                    || decision.span.through() > endOf(decision.feed)) {
                 return false;
             }
         }
@@ -276,6 +278,11 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             entry.feed.grown();
         }
         return true;
+    }
+
+    /** A decision may have been on its way when its task was given a last result. */
+    private long endOf(FeedId feed) {
+        return state.map().task(feed.owner()).orElseThrow().bounds().end();
     }
 
     private void adopt(ControlState.Update update) {

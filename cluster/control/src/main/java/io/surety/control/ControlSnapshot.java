@@ -1,6 +1,8 @@
 package io.surety.control;
 
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Queries;
+import io.surety.control.history.History;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.mesh.Codec;
 import io.surety.mesh.Method;
@@ -8,9 +10,11 @@ import io.surety.platform.Network;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The control group's whole state, as a backup holds it.
@@ -46,6 +50,28 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
         return out.putRaw(bytes, bytes.length - in.remaining(), in.remaining()).toBytes();
     }
 
+    /** A one-off query may end at any moment, and its feeds with it, so no backup has one. */
+    private ControlSnapshot withoutQueries() {
+        ByteReader in = new ByteReader(bytes);
+        var _ = readState(in);
+        ControlState state = Queries.without(state());
+        Set<String> kept = state.map().feeds().stream().map(FeedId::toString).collect(Collectors.toSet());
+        ByteWriter out = new ByteWriter().putByte(bytes[0]);
+        Runnable copyOneForEachFeed = () -> decided.keySet().forEach(feed -> {
+            long slide = in.getSigned();
+            if (kept.contains(feed)) {
+                out.putSigned(slide);
+            }
+        });
+        ControlMachine.UPDATE_CODEC.write(out, state.since(-1));
+        copyOneForEachFeed.run();
+        History.CODEC.write(out, History.CODEC.read(in));
+        copyOneForEachFeed.run();
+        SortedMap<String, Long> others = new TreeMap<>(decided);
+        others.keySet().retainAll(kept);
+        return new ControlSnapshot(out.toBytes(), others);
+    }
+
     public long decidedThrough(FeedId feed) {
         return Objects.requireNonNull(decided.get(feed.toString()), feed::toString);
     }
@@ -59,7 +85,10 @@ public record ControlSnapshot(byte[] bytes, SortedMap<String, Long> decided) {
     public static CompletableFuture<ControlSnapshot> of(ControlMachine machine) {
         SortedMap<String, Long> decided = new TreeMap<>();
         machine.feeds().forEach(feed -> decided.put(feed.id().toString(), machine.decidedThrough(feed.id())));
-        return machine.snapshot().thenApply(bytes -> new ControlSnapshot(bytes, decided));
+        boolean hasQueries = !machine.state().map().queries().isEmpty();
+        return machine.snapshot()
+                .thenApply(bytes -> new ControlSnapshot(bytes, decided))
+                .thenApply(whole -> hasQueries ? whole.withoutQueries() : whole);
     }
 
     private static Method<Long, Long> edit(String name) {

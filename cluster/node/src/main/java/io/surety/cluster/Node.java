@@ -30,6 +30,8 @@ import io.surety.cluster.gateway.WebhookRequests;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.sessions.SessionRequests;
 import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Queries;
+import io.surety.control.catalog.Request;
 import io.surety.control.removal.MapFile;
 import io.surety.dataflow.feed.FullDisk;
 import io.surety.dataflow.load.BatchQueue;
@@ -44,6 +46,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -240,6 +243,12 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<PastLines> read(String stream, PastQuery query) {
         return serve(requests -> requests.past().start(stream, query));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> query(TaskDefinition task, long from, long until, Ticket ticket) {
+        return serve(
+                requests -> requests.queries().start(new Queries.Question(task, from, until, new Request(ticket))));
     }
 
     @Override

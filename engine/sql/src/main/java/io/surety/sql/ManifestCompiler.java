@@ -12,6 +12,7 @@ import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.Upstream;
+import io.surety.query.plan.Schedule;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Catalog;
 import io.surety.sql.bind.Refusal;
@@ -42,6 +43,8 @@ public final class ManifestCompiler {
     private static final Contract INNER =
             new Contract(0, Duration.ofDays(366).toMillis(), null, Integer.MIN_VALUE, true);
 
+    private static final Contract ONE_OFF = new Contract(0, Duration.ofDays(366).toMillis(), null, Integer.MIN_VALUE);
+
     private final Manifest current;
     private final Map<String, StreamDefinition> readable = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Entry root;
@@ -66,6 +69,24 @@ public final class ManifestCompiler {
     public static Manifest compile(String text, Manifest current) {
         return new ManifestCompiler(current, Entry.parse(text).withFields("streams", "tables", "tasks", "webhooks"))
                 .compile();
+    }
+
+    /** Compiles a one-off query as a task that is exact, has no ceiling to speak of, and keeps its results until it ends. */
+    public static TaskDefinition compileQuery(String sql, Manifest current) {
+        try {
+            if (sql.length() > MAX_SQL_CHARS) {
+                throw new Refusal("a query may have " + MAX_SQL_CHARS + " characters");
+            }
+            ManifestCompiler compiler = new ManifestCompiler(current, Entry.parse("{}"));
+            PlannedQuery query = compiler.requireRoom(compiler.plan(sql, ""));
+            if (!query.upstream().equals(Upstream.NONE)) {
+                throw new Refusal("this query joins a table, reads a task or regroups readings across partitions, which"
+                        + " a one-off query cannot; apply it as a task with `from`, and delete that afterwards");
+            }
+            return new TaskDefinition("", sql, ONE_OFF, ONE_OFF.ceilingMs(), query.stream(), query.plan());
+        } catch (Refusal refusal) {
+            throw new SuretyException(ErrorCode.UNSUPPORTED_QUERY, "sql, " + refusal.getMessage());
+        }
     }
 
     /** A {@link Replanner}. A stored task stays on its stream, so this shuffles nothing. */
@@ -170,13 +191,14 @@ public final class ManifestCompiler {
     }
 
     private TaskDefinition task(Entry entry) {
-        String name = entry.withFields("sql", "contract", "retain").checkedName();
+        String name = entry.withFields("sql", "contract", "retain", "from").checkedName();
         String sql = entry.get("sql").text();
         if (sql.length() > MAX_SQL_CHARS) {
             throw entry.get("sql").error("a query may have " + MAX_SQL_CHARS + " characters");
         }
         Contract contract = ContractFields.read(entry.get("contract"));
         long retainMs = ContractFields.retainMs(entry.get("retain"));
+        Long from = ContractFields.from(entry.get("from"));
         // A running task keeps its plan, even if this version of the planner would make another.
         for (TaskDefinition running : current.tasks()) {
             if (running.name().equals(name)
@@ -186,8 +208,16 @@ public final class ManifestCompiler {
             }
         }
         try {
-            PlannedQuery query = requireRoom(planWithHistory(sql, name));
-            return new TaskDefinition(name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream());
+            // The steps that other tasks have began later than this one may, and must not wait for its past.
+            PlannedQuery query = requireRoom(from == null ? planWithHistory(sql, name) : plan(sql, "_of_" + name));
+            if (from != null && !query.plan().schedule().isEnd(from)) {
+                Schedule ends = query.plan().schedule();
+                throw entry.get("from")
+                        .error("must be a window_end of the query, such as " + ends.endThrough(from) + " or "
+                                + ends.endAfter(from));
+            }
+            return new TaskDefinition(
+                    name, sql, contract, retainMs, query.stream(), query.plan(), query.upstream(), from);
         } catch (Refusal refusal) {
             throw new SuretyException(
                     ErrorCode.UNSUPPORTED_QUERY, entry.get("sql").path() + ", " + refusal.getMessage());

@@ -37,6 +37,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.manifest.TopicMapping;
 import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
@@ -328,6 +329,12 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<PastLines> read(String stream, PastQuery query) {
         return onRead.apply(stream, query);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> query(TaskDefinition task, long from, long until, Ticket ticket) {
+        return subscribe(
+                "query", new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
     }
 
     @Override

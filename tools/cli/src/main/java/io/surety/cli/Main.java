@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             ResultsCommand.class,
             ReadCommand.class,
             ExportCommand.class,
+            QueryCommand.class,
             StatusCommand.class,
             RecordCommand.class,
             GenerateCommand.class,

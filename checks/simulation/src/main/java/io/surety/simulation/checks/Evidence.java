@@ -53,6 +53,7 @@ public final class Evidence {
         LateReadingsAreRefused.check(evidence, counted);
         ThePastIsWhatWasSaved.check(evidence, counted);
         ResultsAreInOrderAndTrue.check(evidence);
+        QueriesAreAnsweredExactly.check(evidence);
         LabelsKeepTheContract.check(evidence);
         SilentHomesAreAccountedFor.check(evidence);
         ResultsAreCountedOnce.check(evidence);

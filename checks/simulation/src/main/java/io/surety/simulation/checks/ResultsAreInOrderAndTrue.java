@@ -39,6 +39,10 @@ final class ResultsAreInOrderAndTrue {
                 results.values().forEach(new ResultsAreInOrderAndTrue(evidence, task)::checkContent));
     }
 
+    static void checkContent(Evidence evidence, Task task, Result result) {
+        new ResultsAreInOrderAndTrue(evidence, task).checkContent(result);
+    }
+
     private void checkSession(Session session, List<Result> results) {
         NavigableMap<Long, Result> known = evidence.resultsOf(task);
         long first = evidence.history.firstResults.getOrDefault(

@@ -34,6 +34,7 @@ public final class Clients {
     private final Fleet fleet;
     private final Meters meters;
     private final Historian historian;
+    private final Analyst analyst;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     /** The senders of the route in use. Those of earlier routes go on until they have their verdicts. */
@@ -51,6 +52,7 @@ public final class Clients {
         this.moments = new Moments(calls);
         this.operator = new Operator(calls, history, clock, moments);
         this.historian = new Historian(calls, history, clock);
+        this.analyst = new Analyst(calls, history, clock);
         this.fleet = new Fleet(dice, setup);
         this.meters = new Meters(dice, setup.meters(), setup.closesEarly());
     }
@@ -89,6 +91,7 @@ public final class Clients {
         }
         simulation.runFor(setup.historySeconds() * 1000L);
         historian.start();
+        analyst.ask();
     }
 
     public void changeManifestWithin(int ms) {
@@ -120,6 +123,7 @@ public final class Clients {
         long last = history.attempts.stream().mapToLong(Attempt::slide).max().orElseThrow() + 1;
         subscribers.forEach(subscriber -> subscriber.finishAt(last));
         historian.finishAt(last);
+        analyst.finishAt(last);
         if (!clock.live()) {
             clock.stop(() -> clock.advanceTo(last * 1000 + history.longestLatenessMs(), () -> {}));
         }
@@ -128,7 +132,9 @@ public final class Clients {
     public List<String> unread() {
         Stream<String> following =
                 subscribers.stream().filter(subscriber -> !subscriber.done()).map(Subscriber::toString);
-        return Stream.concat(following, historian.unread().stream()).toList();
+        return Stream.of(following, historian.unread().stream(), analyst.unread().stream())
+                .flatMap(each -> each)
+                .toList();
     }
 
     private void subscribe(Task task) {

@@ -43,6 +43,10 @@ public final class History {
     /** For each {@code oldest} that a read of the past was told, the latest that the stream's clock can have shown. */
     public final Map<Long, Long> readsGoneBefore = new HashMap<>();
 
+    public final List<Session> queries = new ArrayList<>();
+    /** As {@link #readsGoneBefore}, for the oldest window_end of a one-off query. */
+    public final Map<Long, Long> queriesGoneBefore = new HashMap<>();
+
     public final List<CutOff> cutOffs = new ArrayList<>();
     public final List<Survivable> survivable = new ArrayList<>();
     public final List<Deletion> deletions = new ArrayList<>();

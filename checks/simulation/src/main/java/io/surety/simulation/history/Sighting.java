@@ -23,6 +23,7 @@ public enum Sighting {
     OUTAGE,
     GONE,
     READ_BACK,
+    QUERIED,
     SPLIT,
     BOUNDARIES_MOVED,
     DELETED,

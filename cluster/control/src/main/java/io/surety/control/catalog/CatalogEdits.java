@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class CatalogEdits {
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();
+        Arrivals arrivals = new Arrivals(draft, before, manifest);
         Upstream inner = Upstream.of(manifest.tasks().stream()
                 .filter(task -> before.task(task.name()).isEmpty())
                 .toList());
@@ -59,15 +62,16 @@ public final class CatalogEdits {
         Map<String, Applied.Change> changes = new HashMap<>();
         manifest.tasks().stream()
                 .sorted(Comparator.comparing(task -> before.task(task.name()).isEmpty()))
-                .forEachOrdered(task -> changes.put(task.name(), applyTask(draft, manifest, task)));
+                .forEachOrdered(task -> changes.put(task.name(), applyTask(draft, manifest, task, arrivals)));
         List<Applied.Change> tasks = manifest.tasks().stream()
                 .map(task -> Objects.requireNonNull(changes.get(task.name())))
                 .toList();
         inner.tasks().stream()
                 .filter(task -> before.task(task.name()).isEmpty())
-                .forEach(task -> applyTask(draft, manifest, task));
+                .forEach(task -> applyTask(draft, manifest, task, arrivals));
         InnerEdits.addVertices(draft, inner.vertices());
         VertexStarts.startReady(draft);
+        arrivals.requireFromsMet();
         InnerEdits.settle(draft);
         // Only now, since a task's inputs may have changed after it.
         tasks.stream()
@@ -113,15 +117,20 @@ public final class CatalogEdits {
     static void removeTask(Draft draft, TaskEntry task) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         WebhookEdits.of(draft, task).forEach(webhook -> WebhookEdits.delete(draft, webhook, "its task was deleted"));
+        Set<Long> read = draft.map().tasksOf(stream.id()).stream()
+                .filter(other -> other.id() != task.id() && other.first() != null)
+                .flatMap(other -> stream.countsIdsOf(other).stream())
+                .collect(Collectors.toSet());
+        draft.put(stream.withLayout(
+                stream.partitions(),
+                stream.counts().stream()
+                        .filter(counts -> read.contains(counts.id()))
+                        .toList()));
         draft.removeTask(task.id());
-        ClusterMap without = draft.map();
-        List<CountsEntry> stillUsed = stream.counts().stream()
-                .filter(counts -> !without.readersOf(stream.id(), counts).isEmpty())
-                .toList();
-        draft.put(stream.withLayout(stream.partitions(), stillUsed));
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {
+        Queries.close(draft, query -> query.streamId() == stream.id());
         InnerEdits.requireUnread(draft, Source.stream(stream.name()));
         draft.removeStream(stream.id());
         draft.record("deleted stream " + stream.name(), "requested");
@@ -246,14 +255,16 @@ public final class CatalogEdits {
     /** The plan that a manifest was compiled with may have been upgraded since. */
     private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
         TaskDefinition running = task.definition();
-        return running.sql().equals(wanted.sql()) ? running.withTerms(wanted.contract(), wanted.retainMs()) : wanted;
+        return running.sql().equals(wanted.sql())
+                ? running.withTerms(wanted.contract(), wanted.retainMs())
+                : wanted.withFrom(null);
     }
 
-    private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted) {
+    private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted, Arrivals arrivals) {
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
         StreamEntry stream = streamNamed(draft, (task == null ? wanted : task.definition()).stream());
         if (task == null) {
-            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of(), null, null);
+            task = arrivals.entryFor(wanted, stream);
             draft.put(task);
             draft.record("added task " + wanted.name(), "requested");
             return new Applied.Change(

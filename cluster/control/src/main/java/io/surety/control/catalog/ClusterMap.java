@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param enrolments of the nodes, but for those that have yet to join under this release
  * @param draining nodes that are to hold nothing, so that they can be removed
  * @param sessions the groups that share the MQTT sessions, if any have been needed
+ * @param tasks in the order of their ids
  * @param stopped by task id
  * @param resumptions oldest first
  * @param pushedBack by stream id, why it takes no readings for now
@@ -89,12 +90,7 @@ public record ClusterMap(
     }
 
     public Optional<TaskEntry> task(long id) {
-        for (TaskEntry task : tasks) {
-            if (task.id() == id) {
-                return Optional.of(task);
-            }
-        }
-        return Optional.empty();
+        return Sorted.find(tasks, TaskEntry::id, id);
     }
 
     public Optional<VertexEntry> vertex(String name) {
@@ -145,10 +141,12 @@ public record ClusterMap(
     }
 
     public Optional<CountsEntry> counts(long id) {
-        return streams.stream()
-                .flatMap(stream -> stream.counts().stream())
-                .filter(counts -> counts.id() == id)
-                .findFirst();
+        return streams.stream().flatMap(stream -> stream.counts(id).stream()).findFirst();
+    }
+
+    /** The tasks that answer one-off queries. */
+    public List<TaskEntry> queries() {
+        return tasks.stream().filter(TaskEntry::oneOff).toList();
     }
 
     public List<StreamEntry> startedStreams() {
@@ -162,10 +160,10 @@ public record ClusterMap(
     /** The tasks that read one of a stream's sets of counts. */
     public List<TaskEntry> readersOf(long streamId, CountsEntry counts) {
         StreamEntry stream = stream(streamId).orElseThrow();
-        return tasksOf(streamId).stream()
+        Long id = counts.id();
+        return tasks.stream()
                 .filter(task ->
-                        !GlobalWindow.over(counts.measure(), List.of(task)).isEmpty()
-                                && stream.countsOf(task, counts.measure()).id() == counts.id())
+                        task.streamId() == streamId && stream.countsIdsOf(task).contains(id))
                 .toList();
     }
 
@@ -177,7 +175,7 @@ public record ClusterMap(
                         .map(StreamEntry::definition)
                         .toList(),
                 tasks.stream()
-                        .filter(task -> !Upstream.isInner(task.name()))
+                        .filter(task -> !Upstream.isInner(task.name()) && !task.oneOff())
                         .map(TaskEntry::definition)
                         .toList());
     }
@@ -258,7 +256,7 @@ public record ClusterMap(
             case GLOBALS, ROWS, RESULTS -> task(feed.owner()).flatMap(task -> stream(task.streamId()));
             case COUNTS ->
                 streams.stream()
-                        .filter(stream -> stream.counts().stream().anyMatch(counts -> counts.id() == feed.owner()))
+                        .filter(stream -> stream.counts(feed.owner()).isPresent())
                         .findFirst();
         };
     }

@@ -1,9 +1,11 @@
 package io.surety.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.operators.counts.ValueRange;
 import io.surety.query.plan.Measure;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param movedAfter the newest boundaries hold for the slides after this one
  * @param earlier the boundaries before those, oldest first, as far back as a ring may still be computed
  * @param addedAfter by range: it has no share in the slides up to this one
+ * @param standing the highest among its readers
+ * @param last the last slide that they need; null if one goes on for ever
  */
 public record CountsEntry(
         long id,
@@ -26,7 +30,14 @@ public record CountsEntry(
         List<Range> ranges,
         long movedAfter,
         List<Layout> earlier,
-        List<Long> addedAfter) {
+        List<Long> addedAfter,
+        Standing standing,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long last) {
+
+    public CountsEntry {
+        standing = Objects.requireNonNullElse(standing, Standing.SETTLED);
+    }
+
     /**
      * A range of values and its owners.
      *
@@ -45,16 +56,44 @@ public record CountsEntry(
     public record Layout(long after, long through, List<ValueRange> values) {}
 
     static CountsEntry of(long id, Measure measure, long start, List<Range> ranges) {
-        return new CountsEntry(id, measure, start, ranges, start, List.of(), Collections.nCopies(ranges.size(), start));
+        return new CountsEntry(
+                id,
+                measure,
+                start,
+                ranges,
+                start,
+                List.of(),
+                Collections.nCopies(ranges.size(), start),
+                Standing.SETTLED,
+                null);
     }
 
     public CountsEntry withRanges(List<Range> newRanges) {
-        return new CountsEntry(id, measure, start, newRanges, movedAfter, earlier, addedAfter);
+        return new CountsEntry(id, measure, start, newRanges, movedAfter, earlier, addedAfter, standing, last);
     }
 
     /** For a measure that gives the same values. */
     public CountsEntry withMeasure(Measure same) {
-        return new CountsEntry(id, same, start, ranges, movedAfter, earlier, addedAfter);
+        return new CountsEntry(id, same, start, ranges, movedAfter, earlier, addedAfter, standing, last);
+    }
+
+    /** @param end Long.MAX_VALUE for none */
+    CountsEntry neededAs(Standing highest, long end) {
+        return new CountsEntry(
+                id,
+                measure,
+                start,
+                ranges,
+                movedAfter,
+                earlier,
+                addedAfter,
+                highest,
+                end == Long.MAX_VALUE ? null : end);
+    }
+
+    /** Long.MAX_VALUE if it is needed for ever. */
+    public long end() {
+        return Objects.requireNonNullElse(last, Long.MAX_VALUE);
     }
 
     public List<ValueRange> boundaries() {
@@ -86,6 +125,6 @@ public record CountsEntry(
         List<Long> added = IntStream.range(0, newRanges.size())
                 .mapToObj(range -> range < ranges.size() ? addedAfter.get(range) : Long.valueOf(after))
                 .toList();
-        return new CountsEntry(id, measure, start, newRanges, after, kept, added);
+        return new CountsEntry(id, measure, start, newRanges, after, kept, added, standing, last);
     }
 }

@@ -192,7 +192,8 @@ public final class Draft {
 
     public void put(TaskEntry task) {
         TaskEntry before = tasks.put(task.id(), task);
-        if (before == null || !before.definition().equals(task.definition())) {
+        // Nobody else is told of a query, so no node need stop serving until it has heard of one.
+        if (!task.oneOff() && (before == null || !before.definition().equals(task.definition()))) {
             catalogChanged();
         }
     }
@@ -326,9 +327,11 @@ public final class Draft {
     }
 
     public void removeTask(long id) {
-        tasks.remove(id);
+        TaskEntry gone = tasks.remove(id);
         stopped.remove(id);
-        catalogChanged();
+        if (gone == null || !gone.oneOff()) {
+            catalogChanged();
+        }
         dropUnusedMarks();
     }
 
@@ -374,6 +377,10 @@ public final class Draft {
                 clocks.put(stream.id(), new ManualClock(clock.nowMs(), clock.sealed(), List.of()));
             }
         }
+    }
+
+    SortedMap<String, Mark> marks() {
+        return new TreeMap<>(marks);
     }
 
     boolean hasMark(FeedId feed) {

@@ -63,7 +63,11 @@ final class InnerEdits {
             if (!Upstream.isInner(task.name()) && !task.definition().upstream().equals(Upstream.NONE)) {
                 graph.upstreamOf(Source.task(task.name()))
                         .forEach(node -> priorities.merge(
-                                node, task.definition().contract().priority(), Math::max));
+                                node,
+                                task.backfills()
+                                        ? task.priority()
+                                        : task.definition().contract().priority(),
+                                Math::max));
             }
         }
         for (TaskEntry task : graph.map().tasks()) {
@@ -85,6 +89,7 @@ final class InnerEdits {
         graph.map().streams().stream()
                 .filter(stream -> stream.derived() && !priorities.containsKey(Source.stream(stream.name())))
                 .forEach(stream -> draft.removeStream(stream.id()));
+        Standings.passToCounts(draft);
     }
 
     private static void requirePresent(ClusterMap map, Source node) {

@@ -34,7 +34,8 @@ final class Starts {
     }
 
     /**
-     * Returns the task's first window_end: the earliest whose windows are all still held, but not a past one live. If the
+     * Returns the task's first window_end: the earliest whose windows are all still held, but not a past one live, nor one
+     * before its {@code from}. If the
      * nodes have no room for more counts beside the rest of the manifest, only what the shared counts hold is of use.
      */
     static long startTask(Draft draft, Manifest manifest, TaskEntry task) {
@@ -43,6 +44,10 @@ final class Starts {
         long after = stream.definition().wallClock()
                 ? Math.max(stream.origin(), stream.timetable().dueThrough(draft.clusterTimeMs()) - leadOf(draft, task))
                 : stream.origin();
+        Long from = task.bounds().from();
+        if (from != null) {
+            after = Math.max(stream.origin(), from - 1);
+        }
         KeyedPlan keyed = task.plan().keyed();
         if (keyed != null) {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
@@ -55,7 +60,7 @@ final class Starts {
         GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
         Map<Measure, Long> ifShared = new LinkedHashMap<>();
         for (Map.Entry<Measure, Long> window : windows.entrySet()) {
-            long floor = stream.countsOf(window.getKey()).stream()
+            long floor = sharable(stream, task, window.getKey())
                     .mapToLong(counts -> floorOf(draft, counts))
                     .min()
                     .orElse(blocksFloor);
@@ -71,18 +76,13 @@ final class Starts {
                 ? earliest
                 : task.resultAfter(Collections.max(ifShared.values()));
         List<Long> counts = new ArrayList<>();
-        long countsStart = Math.max(blocksFloor, neededAfter(draft, manifest, stream, first));
-        windows.forEach(
-                (measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first, countsStart)));
-        draft.put(new TaskEntry(
-                task.id(),
-                task.definition(),
-                task.streamId(),
-                first,
-                task.earlierContracts(),
-                counts,
-                task.readersPriority(),
-                task.suspectThrough()));
+        long countsStart = Math.max(
+                blocksFloor,
+                task.backfills()
+                        ? first - 1 - GlobalWindow.longestSeconds(task.plan())
+                        : neededAfter(draft, manifest, stream, first));
+        windows.forEach((measure, seconds) -> counts.add(countsFor(draft, task, measure, seconds, first, countsStart)));
+        draft.put(task.startingAt(first, counts));
         draft.advanceMark(FeedId.globals(task.id()), first - 1, first - 1);
         draft.advanceMark(FeedId.results(task.id()), first - 1, first - 1);
         if (keyed != null) {
@@ -93,7 +93,10 @@ final class Starts {
 
     /** How far in the past a live task begins. */
     static long leadOf(Draft draft, TaskEntry task) {
-        return draft.backfillSlides() + leadOfInner(draft.map(), task);
+        Long from = task.bounds().from();
+        long lead = draft.backfillSlides() + leadOfInner(draft.map(), task);
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        return from == null ? lead : Math.max(lead, stream.timetable().dueThrough(draft.clusterTimeMs()) - from + 1);
     }
 
     /**
@@ -155,28 +158,39 @@ final class Starts {
         return floor <= stream.origin() ? stream.origin() : floor + windowSeconds;
     }
 
+    /** Counts that are still in the past, or end there, would keep a live task waiting. */
+    private static Stream<CountsEntry> sharable(StreamEntry stream, TaskEntry task, Measure measure) {
+        return stream.countsOf(measure).stream()
+                .filter(counts ->
+                        counts.standing() != Standing.BACKFILL || (task.backfills() && counts.last() == null));
+    }
+
     private static long floorOf(Draft draft, CountsEntry counts) {
         return Math.max(
                 counts.start(), draft.markOf(FeedId.counts(counts.id(), 0)).floor());
     }
 
     /** The id of counts that hold the whole window at {@code first}. A floor never falls, so they may have to be new. */
-    private static long countsFor(Draft draft, long streamId, Measure measure, long seconds, long first, long start) {
-        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
-        for (CountsEntry counts : stream.countsOf(measure)) {
+    private static long countsFor(Draft draft, TaskEntry task, Measure measure, long seconds, long first, long start) {
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        for (CountsEntry counts : sharable(stream, task, measure).toList()) {
             if (wholeAfter(stream, floorOf(draft, counts), seconds) < first) {
                 return counts.id();
             }
         }
 
-        CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
+        CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure))
+                .neededAs(task.standing(), task.bounds().end());
         draft.put(stream.withLayout(
                 stream.partitions(),
                 Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));
         // A ring begins with an empty slide, so that there is always one at the mark for an empty disk to lack.
         draft.advanceMark(FeedId.counts(counts.id(), 0), start - 1, start);
-        draft.record(
-                "placed " + counts.ranges().size() + " value ranges of " + stream.name(), "a task needs new counts");
+        if (!task.oneOff()) {
+            draft.record(
+                    "placed " + counts.ranges().size() + " value ranges of " + stream.name(),
+                    "a task needs new counts");
+        }
         return counts.id();
     }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param rateLimits its terms as they were asked for: the first, and then one for each change that is not forgotten. See {@link #terms}.
  * @param adoptedFrom for each of those changes that every partition has committed, the slide from which all of them hold to it
  * @param partitions in the order of their numbers, which may have gaps
+ * @param counts in the order of their ids
  */
 public record StreamEntry(
         long id,
@@ -173,19 +175,7 @@ public record StreamEntry(
     }
 
     public Optional<PartitionEntry> partition(int number) {
-        int low = 0;
-        int high = partitions.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (partitions.get(middle).number() < number) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low < partitions.size() && partitions.get(low).number() == number
-                ? Optional.of(partitions.get(low))
-                : Optional.empty();
+        return Sorted.find(partitions, PartitionEntry::number, number);
     }
 
     /** The partitions that take new readings, in the order of their ranges. */
@@ -239,10 +229,24 @@ public record StreamEntry(
 
     /** The counts that a started task reads for one of its measures. */
     public CountsEntry countsOf(TaskEntry task, Measure measure) {
-        return countsOf(measure).stream()
-                .filter(entry -> task.counts().isEmpty() || task.counts().contains(entry.id()))
-                .findFirst()
-                .orElseThrow();
+        Stream<CountsEntry> own = task.counts().isEmpty()
+                ? counts.stream()
+                : task.counts().stream().flatMap(id -> counts(id).stream());
+        return own.filter(entry -> entry.measure().equals(measure)).findFirst().orElseThrow();
+    }
+
+    /** The ids of all the counts that a started task reads. */
+    public List<Long> countsIdsOf(TaskEntry task) {
+        return !task.counts().isEmpty()
+                ? task.counts()
+                : GlobalWindow.allOf(task.plan()).stream()
+                        .map(window -> countsOf(task, window.measure()).id())
+                        .distinct()
+                        .toList();
+    }
+
+    public Optional<CountsEntry> counts(long countsId) {
+        return Sorted.find(counts, CountsEntry::id, countsId);
     }
 
     /** How many times the terms that its partitions judge by have changed. */

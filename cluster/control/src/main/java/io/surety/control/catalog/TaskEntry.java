@@ -26,24 +26,74 @@ public record TaskEntry(
         List<EarlierContract> earlierContracts,
         List<Long> counts,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readersPriority,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long suspectThrough) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long suspectThrough,
+        Bounds bounds,
+        Standing standing) {
     public TaskEntry {
         counts = Objects.requireNonNullElse(counts, List.of());
+        bounds = Objects.requireNonNullElse(bounds, Bounds.NONE);
+        standing = Objects.requireNonNullElse(standing, Standing.SETTLED);
+    }
+
+    /** One that has yet to start. */
+    static TaskEntry of(long id, TaskDefinition definition, long streamId, Bounds bounds, Standing standing) {
+        return new TaskEntry(
+                id, definition.withFrom(null), streamId, null, List.of(), List.of(), null, null, bounds, standing);
     }
 
     /** A contract that holds up to a slide. */
     public record EarlierContract(long through, Contract contract) {}
 
     public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
-        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts, readersPriority, suspectThrough);
+        return new TaskEntry(
+                id, newDefinition, streamId, first, earlier, counts, readersPriority, suspectThrough, bounds, standing);
+    }
+
+    TaskEntry startingAt(long windowEnd, List<Long> countsIds) {
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                windowEnd,
+                earlierContracts,
+                countsIds,
+                readersPriority,
+                suspectThrough,
+                bounds,
+                standing);
+    }
+
+    TaskEntry withStanding(Standing other) {
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                readersPriority,
+                suspectThrough,
+                bounds,
+                other);
     }
 
     TaskEntry withReadersPriority(@Nullable Integer priority) {
-        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, priority, suspectThrough);
+        return new TaskEntry(
+                id, definition, streamId, first, earlierContracts, counts, priority, suspectThrough, bounds, standing);
     }
 
     public TaskEntry withSuspectThrough(long windowEnd) {
-        return new TaskEntry(id, definition, streamId, first, earlierContracts, counts, readersPriority, windowEnd);
+        return new TaskEntry(
+                id,
+                definition,
+                streamId,
+                first,
+                earlierContracts,
+                counts,
+                readersPriority,
+                windowEnd,
+                bounds,
+                standing);
     }
 
     public TaskEntry withPlan(QueryPlan plan) {
@@ -58,9 +108,36 @@ public record TaskEntry(
         return definition.plan();
     }
 
+    /** Whether it answers a one-off query. See {@link Queries}. */
+    public boolean oneOff() {
+        return Queries.isQuery(name());
+    }
+
+    public boolean backfills() {
+        return standing == Standing.BACKFILL;
+    }
+
+    /** Its id if it has trees and indexes of its own, and else 0. One that began in the past would drag shared ones back there. */
+    public long apartFor() {
+        return bounds.pastThrough() == null ? 0 : id;
+    }
+
+    /** Whether a result is to be had by its ceiling, at the cost of quality if need be. */
+    public boolean isPressedAt(StreamEntry stream, long slide) {
+        return stream.hasCeilingAt(slide) && !backfills() && slide > bounds.lastPast() && slide <= bounds.end();
+    }
+
+    /** Orders tasks as their priorities do, with one on trial just below its peers. */
+    public long precedence() {
+        return 2L * priority() + (standing == Standing.SETTLED ? 1 : 0);
+    }
+
     public int priority() {
-        return Math.max(
-                definition.contract().priority(), Objects.requireNonNullElse(readersPriority, Integer.MIN_VALUE));
+        return backfills()
+                ? Integer.MIN_VALUE
+                : Math.max(
+                        definition.contract().priority(),
+                        Objects.requireNonNullElse(readersPriority, Integer.MIN_VALUE));
     }
 
     /** The slide that its feeds start after. */

@@ -144,7 +144,7 @@ public final class UserEdits {
     }
 
     private static <T> T meant(String kind, String name, Optional<T> present, List<Applied.Change> since) {
-        if (present.isEmpty() || Upstream.isInner(name)) {
+        if (present.isEmpty() || Upstream.isInner(name) || Queries.isQuery(name)) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is no " + kind + " " + name);
         }
         if (since.stream().anyMatch(change -> change.creates(name))) {
@@ -158,7 +158,7 @@ public final class UserEdits {
      * A manifest was planned and checked against the streams that it declares or reads, in any case of their names, and
      * against its own tasks and webhooks. A stream's new terms were also checked against all the other tasks.
      */
-    private static void requireSameBasis(ClusterMap map, Manifest manifest, Applied since) {
+    static void requireSameBasis(ClusterMap map, Manifest manifest, Applied since) {
         Manifest whole = manifest.withInner();
         List<String> read = Upstream.of(manifest.tasks()).vertices().stream()
                 .flatMap(vertex -> vertex.inputs().stream())

@@ -8,6 +8,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.WebhookDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** What users and senders do to webhooks, as changes to a {@link Draft}. */
@@ -50,6 +51,11 @@ public final class WebhookEdits {
             first = Math.max(
                     first,
                     task.resultThrough(draft.markOf(FeedId.results(task.id())).safe()));
+        }
+        Long past = task.bounds().pastThrough();
+        if (past != null) {
+            // Nobody is to be alerted of a backfill.
+            first = Math.max(task.resultAfter(past), Objects.requireNonNullElse(first, Long.MIN_VALUE));
         }
         Webhooks.Cursor start = Webhooks.Cursor.before(first == null ? ResultQuery.FIRST : first);
         // It stays with its node, which ends the old deliveries before it begins the new.

@@ -7,6 +7,7 @@ import io.surety.control.ControlCalls;
 import io.surety.control.ControlMachine;
 import io.surety.control.ControlSnapshot;
 import io.surety.control.HeldSlides;
+import io.surety.control.QueryCalls;
 import io.surety.control.SenderCalls;
 import io.surety.control.catalog.Backups;
 import io.surety.control.catalog.CarriedMap;
@@ -210,20 +211,7 @@ public final class ControlReplica {
         office.serve(ControlCalls.REMOVE_NODES, order -> controller().remove(order));
         office.serve(ControlCalls.DRAIN, order -> controller().drain(order));
         office.serve(ControlCalls.SURVIVE, order -> controller().survive(order));
-        office.serve(
-                ControlCalls.DELETE_TASK,
-                order -> controller()
-                        .deletions()
-                        .ofTask(
-                                order.name(),
-                                () -> controller()
-                                        .once(
-                                                order.request(),
-                                                draft -> UserEdits.deleteTask(
-                                                        draft,
-                                                        order.name(),
-                                                        machine()::decidedThrough,
-                                                        order.request()))));
+        office.serve(ControlCalls.DELETE_TASK, order -> controller().deleteTask(order));
         office.serve(
                 ControlCalls.DELETE_STREAM,
                 order -> controller()
@@ -269,6 +257,9 @@ public final class ControlReplica {
         office.serve(SenderCalls.DECLARE, call -> controller().senders().declare(call));
         office.serve(SenderCalls.DISMISS, call -> controller().senders().dismiss(call));
         office.serve(SenderCalls.WATCH, call -> controller().senders().watch(call));
+        office.serve(QueryCalls.OPEN, question -> controller().queries().open(question));
+        office.serve(QueryCalls.RENEW, name -> controller().queries().renew(name));
+        office.serve(QueryCalls.CLOSE, name -> controller().queries().close(name));
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(
                 ControlCalls.REPORT,

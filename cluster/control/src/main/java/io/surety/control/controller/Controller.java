@@ -71,7 +71,10 @@ public final class Controller {
     private final Doorkeeper doorkeeper = new Doorkeeper(this::runsWithout, admissions::whereNow);
     private final SharedCommits joins;
     private final SharedCommits barriers;
+    private final SharedCommits taskDeletions;
     private final SenderDesk senders;
+    private final QueryDesk queries;
+    private final Promotions promotions = new Promotions();
     private @Nullable Survey survey;
     private long surveys;
     private long marksVersion;
@@ -90,9 +93,11 @@ public final class Controller {
         this.edits = new Edits(replica, links.platform());
         this.adoptions = new Adoptions(links, replica);
         this.recorder = new Recorder(links, replica);
-        this.deletions = new Deletions(links, replica, recorder, this::takeSurvey);
+        this.deletions = new Deletions(links, replica, recorder, this::takeSurvey, this::barrier);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
+        this.taskDeletions = new SharedCommits(loop, this::edit);
+        this.queries = new QueryDesk(replica, links.platform().clock());
         this.senders = new SenderDesk(links, replica, barriers);
         this.splitter = new Splitter(links, loop);
         this.lostSlides = new LostSlides(links, loop);
@@ -128,6 +133,10 @@ public final class Controller {
 
     public Deletions deletions() {
         return deletions;
+    }
+
+    QueryDesk queries() {
+        return queries;
     }
 
     SenderDesk senders() {
@@ -179,6 +188,13 @@ public final class Controller {
         return commitOrRefuse(request, Edits.Change.of(change));
     }
 
+    /** Deletions that wait together share a commit, since each new map costs every replica a turn. */
+    CompletableFuture<Long> deleteTask(ControlCalls.Delete order) {
+        Consumer<Draft> delete =
+                draft -> UserEdits.deleteTask(draft, order.name(), replica.machine()::decidedThrough, order.request());
+        return deletions.ofTask(order.name(), () -> keepingRefusal(order.request(), taskDeletions.add(delete, 0)));
+    }
+
     public CompletableFuture<Long> drain(ControlCalls.Drain order) {
         return once(order.request(), draft -> {
             int drainingBefore = draft.map().draining().size();
@@ -203,7 +219,11 @@ public final class Controller {
     }
 
     private CompletableFuture<Long> commitOrRefuse(Request request, Edits.Change change) {
-        return Async.recover(loop, edits.add(this::draft, change), refusal -> {
+        return keepingRefusal(request, edits.add(this::draft, change));
+    }
+
+    private CompletableFuture<Long> keepingRefusal(Request request, CompletableFuture<Long> committed) {
+        return Async.recover(loop, committed, refusal -> {
             // A stale ticket stays stale, and needs no receipt to say so.
             if (refusal.code().retryable() || refusal.code() == ErrorCode.STALE_TICKET) {
                 throw refusal;
@@ -379,6 +399,8 @@ public final class Controller {
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         taken.forgetRestarted(draft.map());
         taken.doubtThoseBehind(draft.map());
+        queries.review(draft, taken);
+        promotions.review(draft, replica.machine());
         Retention.advance(draft, taken, replica.machine(), recorder);
         Doubts.review(draft, replica.held()::lastUnfilled);
         DiskPressure.review(draft, taken);

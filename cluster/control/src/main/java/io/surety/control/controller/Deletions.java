@@ -23,11 +23,18 @@ public final class Deletions {
     private final ControlReplica replica;
     private final Recorder recorder;
     private final Supplier<CompletableFuture<Survey>> survey;
+    private final Supplier<CompletableFuture<Long>> barrier;
     private final Loop loop;
     /** The ids of the tasks that are being deleted, once for each call. */
     private final List<Long> closing = new ArrayList<>();
 
-    Deletions(Links links, ControlReplica replica, Recorder recorder, Supplier<CompletableFuture<Survey>> survey) {
+    Deletions(
+            Links links,
+            ControlReplica replica,
+            Recorder recorder,
+            Supplier<CompletableFuture<Survey>> survey,
+            Supplier<CompletableFuture<Long>> barrier) {
+        this.barrier = barrier;
         this.survey = survey;
         this.links = links;
         this.replica = replica;
@@ -48,9 +55,8 @@ public final class Deletions {
         }
         closing.add(task.id());
         long untilMs = nowMs() + PATIENCE_MS;
-        // The empty change follows the decisions that are on their way.
-        CompletableFuture<Long> deleted =
-                after(Async.then(loop, replica.edit(_ -> {}), _ -> countAll(task, untilMs)), delete);
+        // The barrier follows the decisions that are on their way.
+        CompletableFuture<Long> deleted = after(Async.then(loop, barrier.get(), _ -> countAll(task, untilMs)), delete);
         Runnable reopen = () -> closing.remove(Long.valueOf(task.id()));
         loop.when(deleted, _ -> reopen.run(), _ -> reopen.run());
         return deleted;

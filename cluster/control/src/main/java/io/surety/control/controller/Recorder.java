@@ -233,11 +233,12 @@ final class Recorder {
         ControlState state = replica.state();
         ControlMachine machine = replica.machine();
         List<ControlState.StartedTask> tasks = state.map().tasks().stream()
+                .filter(task -> !task.oneOff())
                 .flatMap(task -> state.startedTask(task.id()).stream())
                 .toList();
         // An entry replaces every task's place, also that of one which is not running.
-        state.map()
-                .tasks()
+        state.map().tasks().stream()
+                .filter(task -> !task.oneOff())
                 .forEach(task -> countedThrough.put(task.id(), machine.history().countedThrough(task.id())));
         boolean more = false;
         for (ControlState.StartedTask started : tasks) {

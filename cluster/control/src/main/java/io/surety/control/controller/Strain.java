@@ -5,6 +5,7 @@ import io.surety.control.HeldSlides;
 import io.surety.control.ResultHeader;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
 import io.surety.control.planning.Shortfall;
@@ -42,14 +43,17 @@ public final class Strain {
     static boolean nearsCeiling(ClusterMap map, ControlMachine machine, long nowMs) {
         return nowMs != ClusterClock.UNKNOWN
                 && !map.overload().declared()
-                && liveTasks(map).filter(task -> slackMs(map, task) > 0).anyMatch(task -> {
-                    long decided = machine.decidedThrough(FeedId.results(task.id()));
-                    return LongStream.range(0, RECENT_RESULTS)
-                            .map(back -> decided - back)
-                            .anyMatch(slide -> decidedAtMs(machine, task, slide)
-                                    > Math.max(
-                                            limitAtMs(NEAR_MARGIN, map, task, slide), nowMs - RECENT_RESULTS * 1000L));
-                });
+                && liveTasks(map)
+                        .filter(task -> task.standing() == Standing.SETTLED && slackMs(map, task) > 0)
+                        .anyMatch(task -> {
+                            long decided = machine.decidedThrough(FeedId.results(task.id()));
+                            return LongStream.range(0, RECENT_RESULTS)
+                                    .map(back -> decided - back)
+                                    .anyMatch(slide -> decidedAtMs(machine, task, slide)
+                                            > Math.max(
+                                                    limitAtMs(NEAR_MARGIN, map, task, slide),
+                                                    nowMs - RECENT_RESULTS * 1000L));
+                        });
     }
 
     static Shortfall of(Draft draft, ControlMachine machine, HeldSlides held) {
@@ -73,7 +77,7 @@ public final class Strain {
      */
     private static boolean isNextToGiveWay(TaskEntry task, List<TaskEntry> served) {
         return served.stream()
-                .noneMatch(other -> other.priority() < task.priority()
+                .noneMatch(other -> other.precedence() < task.precedence()
                         && other.streamId() == task.streamId()
                         && other.schedule().longestStepSeconds()
                                 <= task.schedule().longestStepSeconds()
@@ -97,7 +101,7 @@ public final class Strain {
         return map.startedStreams().stream()
                 .filter(stream -> stream.definition().wallClock())
                 .flatMap(stream -> map.tasksOf(stream.id()).stream())
-                .filter(task -> !map.stopped().containsKey(task.id()));
+                .filter(task -> !map.stopped().containsKey(task.id()) && !task.backfills());
     }
 
     private static List<TaskEntry> tasksWithin(
@@ -134,7 +138,7 @@ public final class Strain {
     }
 
     /** Long.MIN_VALUE if no result's header stands at the slide. A header between two results says nothing of either. */
-    private static long decidedAtMs(ControlMachine machine, TaskEntry task, long slide) {
+    static long decidedAtMs(ControlMachine machine, TaskEntry task, long slide) {
         if (task.first() == null || slide <= task.start() || !task.schedule().isEnd(slide)) {
             return Long.MIN_VALUE;
         }

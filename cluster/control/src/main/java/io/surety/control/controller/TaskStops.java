@@ -3,7 +3,6 @@ package io.surety.control.controller;
 import io.surety.control.ControlMachine;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.Draft;
-import io.surety.control.catalog.GlobalWindow;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.catalog.TaskEntry;
@@ -35,11 +34,11 @@ final class TaskStops {
                 TaskStop stop = map.stopped().get(task.id());
                 if (stop != null && stop.mayEnd() && task.resultAfter(stop.after()) <= decided) {
                     draft.setStop(task.id(), null);
-                    draft.record("resumed task " + task.name(), "a later try got further");
+                    record(draft, task, "resumed", "a later try got further");
                 } else if (stop == null && Objects.equals(waitingAfter.get(task.id()), decided)) {
                     causeFor(map, stream, task, causes).ifPresent(cause -> {
                         draft.setStop(task.id(), new TaskStop(decided, cause));
-                        draft.record("stopped task " + task.name(), cause);
+                        record(draft, task, "stopped", cause);
                     });
                 }
             }
@@ -47,10 +46,15 @@ final class TaskStops {
         waitingAfter = waiting;
     }
 
+    private static void record(Draft draft, TaskEntry task, String action, String cause) {
+        if (!task.oneOff()) {
+            draft.record(action + " task " + task.name(), cause);
+        }
+    }
+
     private static Optional<String> causeFor(
             ClusterMap map, StreamEntry stream, TaskEntry task, Map<Long, String> causes) {
-        Stream<Long> counts = GlobalWindow.allOf(task.plan()).stream()
-                .map(window -> stream.countsOf(task, window.measure()).id());
+        Stream<Long> counts = stream.countsIdsOf(task).stream();
         Stream<Long> vertices = new Graph(map).verticesOf(task).stream().map(VertexEntry::id);
         return Stream.concat(Stream.of(task.id()), Stream.concat(counts, vertices))
                 .flatMap(owner -> Stream.ofNullable(causes.get(owner)))

@@ -57,13 +57,13 @@ final class Headroom {
     boolean affordsQuality(TaskEntry task, List<TaskEntry> starved) {
         ToDoubleFunction<String> added = node -> (FULL_QUALITY_COST - 1) * loads.taskCores(node, task.id());
         ToDoubleFunction<String> weaker = node -> map.tasks().stream()
-                .filter(other -> other.priority() < task.priority())
+                .filter(other -> other.precedence() < task.precedence())
                 .mapToDouble(other -> loads.taskCores(node, other.id()))
                 .sum();
         // If work that goes after it is on time, then so would it be with that much more.
         boolean weakerShowRoom = starved.isEmpty() && loads.sum(weaker) > Loads.SHORT * loads.sum(added);
         return weakerShowRoom
-                || (starved.stream().allMatch(other -> other.priority() < task.priority())
+                || (starved.stream().allMatch(other -> other.precedence() < task.precedence())
                         && fits(node -> added.applyAsDouble(node) - weaker.applyAsDouble(node)));
     }
 

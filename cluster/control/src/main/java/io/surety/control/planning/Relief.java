@@ -39,7 +39,7 @@ final class Relief {
     private static final long RELAPSE_MS = 120_000;
 
     /** The order in which tasks give way. */
-    private static final Comparator<TaskEntry> WEAKEST_FIRST = Comparator.comparingInt(TaskEntry::priority)
+    private static final Comparator<TaskEntry> WEAKEST_FIRST = Comparator.comparingLong(TaskEntry::precedence)
             .thenComparing(task -> task.definition().contract().fallback() == null)
             .thenComparing(Comparator.comparingLong(TaskEntry::id).reversed());
 
@@ -123,7 +123,7 @@ final class Relief {
         ClusterMap map = draft.map();
         Overload overload = map.overload();
         TaskEntry task = map.tasks().stream()
-                .filter(each -> each.first() != null && each.plan().keyed() != null)
+                .filter(each -> each.first() != null && each.plan().keyed() != null && !each.backfills())
                 .filter(each -> overload.lightens(each.id())
                         ? next.contains(each) && mayDegrade(map, each, late)
                         : starved.stream().anyMatch(other -> yields(each, other) && !isEarlyPeer(map, each, other)))
@@ -156,8 +156,8 @@ final class Relief {
 
     /** No task gives way to one of lower priority, and one with no fallback only to one of higher priority. */
     private static boolean yields(TaskEntry task, TaskEntry other) {
-        return task.priority() < other.priority()
-                || (task.priority() == other.priority()
+        return task.precedence() < other.precedence()
+                || (task.precedence() == other.precedence()
                         && task.definition().contract().fallback() != null);
     }
 
@@ -166,7 +166,7 @@ final class Relief {
      * must not cost an equal the replicas that carry it through a fault.
      */
     private static boolean isEarlyPeer(ClusterMap map, TaskEntry task, TaskEntry other) {
-        return task.priority() == other.priority()
+        return task.precedence() == other.precedence()
                 && other.definition().contract().ceilingMs()
                         <= map.stream(other.streamId()).orElseThrow().schema().latenessMs();
     }

@@ -16,7 +16,10 @@ final class Demand {
 
     /** Upkeep and spare work are done for tasks of any priority, so they count for all. */
     void add(long priority, long nanos) {
-        nanosByPriority.merge(priority == Priorities.SPARE ? Long.MAX_VALUE : priority, nanos, Long::sum);
+        nanosByPriority.merge(
+                priority == Priorities.IDLE || priority == Priorities.SPARE ? Long.MAX_VALUE : priority,
+                nanos,
+                Long::sum);
     }
 
     /** What was added since the last call. */

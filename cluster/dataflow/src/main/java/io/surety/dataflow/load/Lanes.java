@@ -71,7 +71,7 @@ final class Lanes {
 
     /** The highest priority that has a step waiting, and else the lowest there is. */
     long highest() {
-        return levels.isEmpty() ? Priorities.SPARE : levels.firstKey();
+        return levels.isEmpty() ? Priorities.IDLE : levels.firstKey();
     }
 
     boolean hasAnyBelow(long priority) {

@@ -98,7 +98,7 @@ final class TaskSteps {
     }
 
     private static long highestOf(NavigableSet<Waiting> queue) {
-        return queue.isEmpty() ? Priorities.SPARE : queue.first().priority;
+        return queue.isEmpty() ? Priorities.IDLE : queue.first().priority;
     }
 
     private long dueOf(long priority, long now) {
@@ -108,7 +108,9 @@ final class TaskSteps {
 
     private NavigableSet<Waiting> nextQueue() {
         boolean loads = !loading.isEmpty()
-                && (live.isEmpty() || sinceLoading == LOADING_DUE || loading.first().priority > live.first().priority);
+                && (live.isEmpty()
+                        || (sinceLoading == LOADING_DUE && loading.first().priority != Priorities.BACKFILL)
+                        || loading.first().priority > live.first().priority);
         return loads ? loading : live;
     }
 

@@ -11,8 +11,8 @@ public sealed interface Work {
     /** Counting one measure at the partitions, and gathering those counts. */
     record Counts(long countsId) implements Work {}
 
-    /** One window over a measure's counts, with or without a tree for ranks. */
-    record Window(long countsId, long seconds, boolean ranks) implements Work {}
+    /** One window over a measure's counts, with or without a tree for ranks. {@code apartFor} is the task that has it alone, or 0. */
+    record Window(long countsId, long seconds, boolean ranks, long apartFor) implements Work {}
 
     /** What every task waits for, such as applying the control state. */
     record Control() implements Work {}

@@ -11,6 +11,7 @@ import io.surety.api.StreamsView;
 import io.surety.api.Subscription;
 import io.surety.api.Ticket;
 import io.surety.api.Waited;
+import io.surety.cluster.past.OneOffQueries;
 import io.surety.cluster.past.PastReads;
 import io.surety.cluster.results.Subscriptions;
 import io.surety.cluster.services.NodeServices;
@@ -58,6 +59,7 @@ public final class ClientRequests {
     private final ControlView control;
     private final Subscriptions subscriptions;
     private final PastReads past;
+    private final OneOffQueries queries;
     private final IngestRouter router;
     private final WaitingSenders waiting;
     private final PartitionSync partitions;
@@ -74,8 +76,13 @@ public final class ClientRequests {
         this.senders = new SenderRequests(loop, control, announcer);
         this.subscriptions = new Subscriptions(services);
         this.past = new PastReads(services);
+        this.queries = new OneOffQueries(services, subscriptions);
         this.router = new IngestRouter(links, control);
         this.waiting = new WaitingSenders(links, control);
+    }
+
+    public OneOffQueries queries() {
+        return queries;
     }
 
     public CompletableFuture<Manifest> manifest() {

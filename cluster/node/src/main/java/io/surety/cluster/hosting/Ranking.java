@@ -11,6 +11,7 @@ import io.surety.query.graph.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Gives each piece of work the highest rank among the tasks that are made from it. */
 final class Ranking {
@@ -35,17 +36,32 @@ final class Ranking {
 
     private void rankTasksOf(StreamEntry stream) {
         List<TaskEntry> tasks = map.tasksOf(stream.id());
-        tasks.forEach(task -> raise(task, rankOn(stream, task.priority())));
-        tasks.stream().mapToLong(task -> rankOn(stream, task.priority())).max().ifPresent(highest -> {
-            raise(new Work.Ingest(stream.id()), highest);
-            new Graph(map).upstreamOf(Source.stream(stream.name())).forEach(source -> raise(source, highest));
+        tasks.forEach(task -> raise(task, rankOf(stream, task)));
+        Source self = Source.stream(stream.name());
+        Set<Source> upstream = new Graph(map).upstreamOf(self);
+        tasks.stream().filter(task -> !task.oneOff()).forEach(task -> {
+            long rank = rankOf(stream, task);
+            long declared =
+                    Math.max(rank, rankOn(stream, task.definition().contract().priority()));
+            raise(self, rank, declared);
+            upstream.forEach(source -> raise(source, rank, declared));
         });
     }
 
-    private void raise(Source source, long rank) {
+    private static long rankOf(StreamEntry stream, TaskEntry task) {
+        return switch (task.standing()) {
+            case BACKFILL -> Priorities.BACKFILL;
+            case TRIAL -> Priorities.rankOnTrial(task.priority());
+            case SETTLED -> rankOn(stream, task.priority());
+        };
+    }
+
+    /** Clients' readings are saved at the declared rank, whatever the standing of the task that reads them. */
+    private void raise(Source source, long rank, long declared) {
         switch (source.kind()) {
             case STREAM, TABLE, COUNTS ->
-                map.stream(source.name()).ifPresent(stream -> raise(new Work.Ingest(stream.id()), rank));
+                map.stream(source.name())
+                        .ifPresent(stream -> raise(new Work.Ingest(stream.id()), stream.derived() ? rank : declared));
             case VERTEX -> map.vertex(source.name()).ifPresent(vertex -> raise(new Work.Task(vertex.id()), rank));
             case TASK, GLOBALS, ROWS -> map.task(source.name()).ifPresent(task -> raise(task, rank));
         }
@@ -58,7 +74,7 @@ final class Ranking {
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 long id = stream.countsOf(task, window.measure()).id();
                 raise(new Work.Counts(id), rank);
-                raise(new Work.Window(id, window.seconds(), window.isRankedBy(task)), rank);
+                raise(new Work.Window(id, window.seconds(), window.isRankedBy(task), task.apartFor()), rank);
             }
         }
     }

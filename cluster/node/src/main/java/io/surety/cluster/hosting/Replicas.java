@@ -3,6 +3,7 @@ package io.surety.cluster.hosting;
 import io.surety.cluster.combine.Combiners;
 import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.partition.PartitionHost;
+import io.surety.cluster.range.CatchUpTurns;
 import io.surety.cluster.range.RangeHost;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Replicas {
     private final NodeServices services;
-    private final Map<String, Hosted> hosted = new ConcurrentSkipListMap<>();
+    private final SortedMap<String, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Set<String> inTransit = new HashSet<>();
     private final List<Placement> placements = new ArrayList<>();
     private final Map<String, PartLoop> unstarted = new HashMap<>();
@@ -48,6 +50,7 @@ public final class Replicas {
     private final Combiners combiners;
     private final ReplicaHealth health;
     private final CloseTimer closes;
+    private final CatchUpTurns catchUps;
     private long placedVersion = -1;
 
     public Replicas(NodeServices services, Inquests inquests) {
@@ -56,6 +59,7 @@ public final class Replicas {
         this.meter = services.meter();
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
+        this.catchUps = new CatchUpTurns(services.links().platform(), services.pace());
         this.closes = new CloseTimer(services.links(), services.pace());
         new ReplicaCalls(meter, services.feeds(), hosted).serve(services.links().rpc());
     }
@@ -128,7 +132,7 @@ public final class Replicas {
                             FeedId.counts(counts.id(), range),
                             counts.ranges().get(range).placement(),
                             unwanted,
-                            loop -> new RangeHost(services, loop, stream, counts, range));
+                            loop -> new RangeHost(services, loop, catchUps, stream, counts, range));
                 }
             }
         }
@@ -179,8 +183,9 @@ public final class Replicas {
         }
         placements.add(placement);
         if (!unwanted.remove(name)) {
-            List<String> alike = hosted.keySet().stream()
-                    .filter(other -> other.startsWith(id.family() + "-"))
+            String prefix = id.family() + "-";
+            List<String> alike = hosted.tailMap(prefix).keySet().stream()
+                    .takeWhile(other -> other.startsWith(prefix))
                     .toList();
             PartLoop loop = meter.loopOf(name, new Work.Ingest(stream.id()), alike);
             hosted.put(name, start.apply(loop));

@@ -2,6 +2,7 @@ package io.surety.cluster.partition;
 
 import io.surety.cluster.services.PartitionCalls;
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Standing;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.host.Guards;
 import io.surety.ingest.replica.Partition;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockCounter {
     /** A backlog shrinks only if a round trip to the slowest partition brings more slides than it takes seconds. */
     private static final int MAX_READINGS_PER_REPLY = 1 << 21;
+
+    /** A step cannot be interrupted, and a result may wait behind several of these. */
+    private static final int MAX_SPARE_READINGS_PER_REPLY = 1 << 17;
 
     private static final int MAX_READINGS_PER_ESTIMATE = 1 << 19;
     private static final int MAX_SLIDES_PER_REPLY = 1_024;
@@ -152,6 +156,7 @@ final class BlockCounter {
         List<Span.Item> items = new ArrayList<>();
         int readings = 0;
         int slides = 0;
+        int most = counts.standing() == Standing.SETTLED ? MAX_READINGS_PER_REPLY : MAX_SPARE_READINGS_PER_REPLY;
         for (long slide = blocks.log().nextItem(after);
                 slide <= through;
                 slide = blocks.log().nextItem(slide)) {
@@ -161,7 +166,7 @@ final class BlockCounter {
                 items.add(new Span.Item(slide, slice));
             }
             readings += counted.readings;
-            if (readings >= MAX_READINGS_PER_REPLY || ++slides == MAX_SLIDES_PER_REPLY) {
+            if (readings >= most || ++slides == MAX_SLIDES_PER_REPLY) {
                 return new Span(after, slide, items);
             }
         }

@@ -287,10 +287,12 @@ final class ClusterContext implements PartitionContext {
                 .map(entry -> List.copyOf(entry.placement().hosts()))
                 .orElse(List.of());
         List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
+                .filter(task -> !task.oneOff())
                 .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
                 .toList();
         bytesPerKey = KeyPrice.bytesOf(stream.schema(), keyed);
         priority = map.tasksOf(stream.id()).stream()
+                .filter(task -> !task.backfills())
                 .mapToInt(TaskEntry::priority)
                 .max()
                 .orElse(0);

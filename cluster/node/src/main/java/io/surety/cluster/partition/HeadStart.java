@@ -1,6 +1,7 @@
 package io.surety.cluster.partition;
 
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Standing;
 import io.surety.dataflow.load.PartLoop;
 import io.surety.dataflow.load.Work;
 import io.surety.ingest.replica.Partition;
@@ -38,6 +39,9 @@ final class HeadStart {
         long atMs = partition.closesAtMs(slide) - LEAD_MS;
         if (context.wallClock() && readings > 0 && nowMs != ClusterClock.UNKNOWN && nowMs < atMs) {
             for (CountsEntry counts : context.stream().counts()) {
+                if (counts.standing() != Standing.SETTLED) {
+                    continue;
+                }
                 timers.add(loop.forWork(new Work.Counts(counts.id())).schedule(atMs - nowMs, () -> {
                     if (partition.readingsIn(slide) == readings) {
                         counter.countAhead(counts, slide);

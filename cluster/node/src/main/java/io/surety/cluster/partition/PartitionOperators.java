@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ final class PartitionOperators {
     private final ValueIndexes indexes;
     private final Map<Long, TaskPart> tasks = new TreeMap<>();
     private final Map<Long, VertexPart> vertices = new TreeMap<>();
+    /** The ids of the tasks and vertices that the node's health does not wait for. */
+    private Set<Long> backfilling = Set.of();
+
+    private Set<Long> queries = Set.of();
     private boolean ticking;
     private int removals;
 
@@ -56,20 +61,41 @@ final class PartitionOperators {
             tick();
         }
         Set<Long> unwanted = new TreeSet<>(tasks.keySet());
-        for (TaskEntry task : map.tasksOf(streamId)) {
+        List<TaskEntry> wanted = map.tasksOf(streamId);
+        for (TaskEntry task : wanted) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade()) {
                 unwanted.remove(task.id());
-                Duty duty = dutyOf(entry, task.priority(), map.overload().lightens(task.id()));
-                tasks.computeIfAbsent(task.id(), _ -> new TaskPart(services, loop, local, indexes, entry, task, duty))
+                long end = Math.max(task.bounds().end(), entry.rowsStart(task));
+                Duty duty = dutyOf(entry, task.priority(), map.overload().lightens(task.id()), end);
+                tasks.computeIfAbsent(
+                                task.id(),
+                                _ -> new TaskPart(
+                                        services,
+                                        loop,
+                                        local,
+                                        task.apartFor() == 0 ? indexes : indexes.apartFor(task.id()),
+                                        entry,
+                                        task,
+                                        duty))
                         .part()
                         .update(duty);
             }
         }
         unwanted.forEach(id -> Objects.requireNonNull(tasks.remove(id)).part().delete());
-        indexes.keepOnly(
-                entry.placement().computes(services.links().self())
-                        ? map.tasksOf(streamId).stream().map(TaskEntry::plan).toList()
-                        : List.of());
+        List<TaskEntry> computed = entry.placement().computes(services.links().self()) ? wanted : List.of();
+        indexes.keepOnly(computed.stream()
+                .filter(task -> task.apartFor() == 0)
+                .map(TaskEntry::plan)
+                .toList());
+        indexes.keepApartOnly(
+                wanted.stream().map(TaskEntry::apartFor).filter(id -> id != 0).collect(Collectors.toSet()));
+        backfilling = Stream.concat(
+                        wanted.stream().filter(TaskEntry::backfills).map(TaskEntry::id),
+                        map.verticesBeside(streamId).stream()
+                                .filter(vertex -> vertex.priority() == Integer.MIN_VALUE)
+                                .map(VertexEntry::id))
+                .collect(Collectors.toSet());
+        queries = map.queries().stream().map(TaskEntry::id).collect(Collectors.toSet());
     }
 
     Stream<FeedPart> parts() {
@@ -92,8 +118,21 @@ final class PartitionOperators {
 
     Stream<@Nullable String> waitingFor() {
         return Stream.concat(
-                vertices.values().stream().map(VertexPart::waitingFor),
-                tasks.values().stream().map(TaskPart::waitingFor));
+                vertices.values().stream().map(vertex -> waitingFor(vertex.part(), vertex.waitingFor())),
+                tasks.values().stream().map(task -> waitingFor(task.part(), task.waitingFor())));
+    }
+
+    /** The parts that live results rely on. */
+    Stream<FeedPart> liveParts() {
+        return parts().filter(part -> !backfilling.contains(part.feed().id().owner()));
+    }
+
+    /** A backfill need only have its copy of what is made, and a query not even that. */
+    private @Nullable String waitingFor(FeedPart part, @Nullable String ifLive) {
+        long owner = part.feed().id().owner();
+        return queries.contains(owner)
+                ? null
+                : backfilling.contains(owner) ? part.feed().waitingFor() : ifLive;
     }
 
     void delete() {
@@ -106,7 +145,7 @@ final class PartitionOperators {
         Set<Long> unwanted = new TreeSet<>(vertices.keySet());
         for (VertexEntry vertex : map.verticesBeside(streamId)) {
             unwanted.remove(vertex.id());
-            Duty duty = dutyOf(entry, vertex.priority(), isLightened(map, vertex));
+            Duty duty = dutyOf(entry, vertex.priority(), isLightened(map, vertex), Long.MAX_VALUE);
             vertices.computeIfAbsent(
                             vertex.id(), _ -> new VertexPart(services, loop, local, entry, vertex, duty, this::vertex))
                     .part()
@@ -152,7 +191,7 @@ final class PartitionOperators {
                         .thenComparing(cold::contains));
     }
 
-    private Duty dutyOf(PartitionEntry entry, int priority, boolean lightened) {
+    private Duty dutyOf(PartitionEntry entry, int priority, boolean lightened, long end) {
         String self = services.links().self();
         Placement placement = entry.placement();
         String first = placement.replicas().getFirst();
@@ -164,7 +203,7 @@ final class PartitionOperators {
                 stores ? placement.computing().reversed() : lightened && !alwaysComputes ? List.of(first) : List.of();
         return new Duty(
                 priority,
-                entry.through(),
+                Math.min(end, entry.through()),
                 entry.pending(),
                 placement.inTransitAt(self),
                 self.equals(awaitedOf(placement)),

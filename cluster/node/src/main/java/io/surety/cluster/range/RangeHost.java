@@ -3,7 +3,6 @@ package io.surety.cluster.range;
 import io.surety.cluster.services.Hosted;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
-import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.GlobalWindow;
@@ -19,18 +18,17 @@ import io.surety.dataflow.load.Work;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
 public final class RangeHost implements Hosted, Feed.Owner {
@@ -50,12 +48,22 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final OpenCounts open;
     private final Map<RangeCalls.Window, WindowPart> windows = new LinkedHashMap<>();
     private final Map<RangeCalls.Window, List<TaskEntry>> usersOfWindows = new LinkedHashMap<>();
-    private @Nullable ClusterMap plannedFor;
+    private List<TaskEntry> readers = List.of();
+    private long plannedVersion = -1;
+    /** The windows that the node's health does not wait for. Any loop may read it. */
+    private volatile Set<RangeCalls.Window> backfilling = Set.of();
+
     private long floor;
     private volatile Weight weight = Weight.NONE;
 
     /** Called on the main loop. */
-    public RangeHost(NodeServices services, PartLoop shared, StreamEntry stream, CountsEntry counts, int range) {
+    public RangeHost(
+            NodeServices services,
+            PartLoop shared,
+            CatchUpTurns turns,
+            StreamEntry stream,
+            CountsEntry counts,
+            int range) {
         this.services = services;
         this.shared = shared;
         this.cpu = new CpuAccount(services.links().platform().clock());
@@ -68,7 +76,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.mayBegin = made == null || services.control().predates(made);
         this.ring =
                 services.feeds().open(FeedId.counts(counts.id(), range), countsLoop, cpu.over(shared.upkeep()), this);
-        this.collector = new RingPart(services, countsLoop, stream, counts, ring, this::ringGrew);
+        this.collector = new RingPart(services, countsLoop, turns, stream, counts, ring, this::ringGrew);
         this.open = new OpenCounts(services, countsLoop, stream, counts, range);
     }
 
@@ -97,27 +105,36 @@ public final class RangeHost implements Hosted, Feed.Owner {
         collector.follow(counts, state.settledThrough(streamId));
         collector.skipTo(Math.max(mark.safe(), addedAfter));
         open.follow(counts);
-        if (!state.map().equals(plannedFor)) {
-            planWindows(state.map(), counts);
+        if (state.map().version() != plannedVersion) {
+            plannedVersion = state.map().version();
+            planWindows(state.map().readersOf(streamId, counts), counts);
         }
         usersOfWindows.forEach((id, users) ->
                 windows.computeIfAbsent(id, this::newWindow).update(users, floor, decidedThrough(state, users)));
-        weight = Weight.ofRange(windows.values().stream()
-                .mapToLong(window -> window.host().wantedBytes())
-                .sum());
+        weight = Weight.ofRange(
+                neededWindows().mapToLong(window -> window.host().wantedBytes()).sum());
     }
 
-    private void planWindows(ClusterMap map, CountsEntry counts) {
-        plannedFor = map;
-        usersOfWindows.clear();
-        List<TaskEntry> tasks = map.readersOf(streamId, counts);
-        for (GlobalWindow window : GlobalWindow.over(counts.measure(), tasks)) {
-            tasks.stream()
-                    .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
-                    .collect(Collectors.groupingBy(window::isRankedBy, TreeMap::new, Collectors.toList()))
-                    .forEach((ranks, users) ->
-                            usersOfWindows.put(new RangeCalls.Window(ring.id(), window.seconds(), ranks), users));
+    private void planWindows(List<TaskEntry> tasks, CountsEntry counts) {
+        if (tasks.equals(readers)) {
+            return;
         }
+        readers = tasks;
+        usersOfWindows.clear();
+        for (TaskEntry task : tasks) {
+            for (GlobalWindow window : GlobalWindow.over(counts.measure(), List.of(task))) {
+                usersOfWindows
+                        .computeIfAbsent(
+                                new RangeCalls.Window(
+                                        ring.id(), window.seconds(), window.isRankedBy(task), task.apartFor()),
+                                _ -> new ArrayList<>())
+                        .add(task);
+            }
+        }
+        backfilling = usersOfWindows.entrySet().stream()
+                .filter(users -> users.getValue().stream().allMatch(TaskEntry::backfills))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
         Set<RangeCalls.Window> unwanted = new LinkedHashSet<>(windows.keySet());
         unwanted.removeAll(usersOfWindows.keySet());
         unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).host().delete());
@@ -168,11 +185,12 @@ public final class RangeHost implements Hosted, Feed.Owner {
 
         // Its node is not caught up until it has loaded, so no priority may put that off for good.
         AtomicBoolean loaded = new AtomicBoolean();
-        Loop windowLoop = cpu.over(shared.forWorkWhile(id.work(), loaded::get)).wrapping(step -> {
-            step.run();
-            WindowPart replica = windows.get(id);
-            loaded.set(replica == null || replica.waitingFor() == null);
-        });
+        Loop windowLoop = cpu.over(shared.forWorkWhile(id.work(), () -> loaded.get() || backfilling.contains(id)))
+                .wrapping(step -> {
+                    step.run();
+                    WindowPart replica = windows.get(id);
+                    loaded.set(replica == null || replica.waitingFor() == null);
+                });
         return new WindowPart(
                 services.hosting(),
                 loop,
@@ -210,7 +228,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
 
     @Override
     public List<String> shortages() {
-        return windows.values().stream()
+        return neededWindows()
                 .map(window -> window.host().shortage())
                 .filter(Objects::nonNull)
                 .toList();
@@ -219,7 +237,11 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public List<String> waitingFor() {
         return Stream.concat(
-                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowPart::waitingFor))
+                        Stream.of(
+                                readers.stream().allMatch(TaskEntry::oneOff) && !readers.isEmpty()
+                                        ? null
+                                        : ring.waitingFor()),
+                        neededWindows().map(WindowPart::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -231,6 +253,12 @@ public final class RangeHost implements Hosted, Feed.Owner {
         windows.values().forEach(window -> window.host().delete());
         windows.clear();
         ring.delete();
+    }
+
+    private Stream<WindowPart> neededWindows() {
+        return windows.entrySet().stream()
+                .filter(window -> !backfilling.contains(window.getKey()))
+                .map(Map.Entry::getValue);
     }
 
     private void ringGrew() {

@@ -4,7 +4,9 @@ import io.surety.cluster.combine.ClosedInputs;
 import io.surety.cluster.combine.CountsScope;
 import io.surety.cluster.services.NodeServices;
 import io.surety.cluster.services.RangeCalls;
+import io.surety.control.catalog.ControlState;
 import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.dataflow.feed.Feed;
 import io.surety.dataflow.host.Inlet;
@@ -12,6 +14,7 @@ import io.surety.dataflow.host.Job;
 import io.surety.dataflow.host.Milestone;
 import io.surety.dataflow.host.OperatorHost;
 import io.surety.dataflow.host.Site;
+import io.surety.mesh.ClusterClock;
 import io.surety.operators.counts.ValueRange;
 import io.surety.operators.graph.CountsMerge;
 import io.surety.operators.graph.Delivery;
@@ -30,6 +33,7 @@ final class RingPart implements Site<CountsMerge> {
 
     private final NodeServices services;
     private final Loop loop;
+    private final CatchUpTurns turns;
     private final CountsScope scope;
     private final Feed ring;
     private final Runnable onGrowth;
@@ -37,13 +41,24 @@ final class RingPart implements Site<CountsMerge> {
     private final EarlierCounts earlier;
     private final RecentSlides recent = new RecentSlides();
     private CountsEntry counts;
+    private CatchUpTurns.@Nullable Place place;
+    private long askedTurnAfter = Long.MIN_VALUE;
+    private long hadTurnAfter = Long.MIN_VALUE;
     private long lastSafe = Long.MIN_VALUE;
     private long settled = Long.MIN_VALUE;
     private RangeCalls.Collected lastCollected = new RangeCalls.Collected(Long.MIN_VALUE, Long.MIN_VALUE);
 
-    RingPart(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, Feed ring, Runnable onGrowth) {
+    RingPart(
+            NodeServices services,
+            Loop loop,
+            CatchUpTurns turns,
+            StreamEntry stream,
+            CountsEntry counts,
+            Feed ring,
+            Runnable onGrowth) {
         this.services = services;
         this.loop = loop;
+        this.turns = turns;
         this.scope = new CountsScope(stream.id(), counts.id(), HashRange.ALL);
         this.counts = counts;
         this.ring = ring;
@@ -88,12 +103,13 @@ final class RingPart implements Site<CountsMerge> {
             host.restartAt(held);
             ring.repair();
         }
-        host.update(WORK, Integer.MAX_VALUE);
+        host.update(WORK, counts.standing() == Standing.BACKFILL ? Integer.MIN_VALUE : Integer.MAX_VALUE);
         host.wake();
     }
 
     void stop() {
         earlier.stop();
+        leaveLine();
         host.delete();
     }
 
@@ -109,12 +125,56 @@ final class RingPart implements Site<CountsMerge> {
 
     @Override
     public void emit(Span slides) {
+        leaveLine();
         ring.append(slides);
         Milestone.COLLECTED.passed(services.links(), ring.id(), slides.through());
         lastCollected = new RangeCalls.Collected(
                 slides.through(),
                 counts.layoutAt(slides.through()).orElseThrow().after());
         onGrowth.run();
+    }
+
+    /** A ring that no settled task reads waits for its turn, unless it keeps up. */
+    private boolean mayPullPast(long slide) {
+        if (counts.standing() == Standing.SETTLED || hadTurnAfter == slide) {
+            return true;
+        }
+        if (askedTurnAfter != slide) {
+            if (!isBehindAt(slide)) {
+                hadTurnAfter = slide;
+                return true;
+            }
+            leaveLine();
+            askedTurnAfter = slide;
+            place = new CatchUpTurns.Place(
+                    counts.standing() == Standing.BACKFILL,
+                    counts.id(),
+                    ring.id().part());
+            turns.ask(
+                    place,
+                    () -> loop.execute(() -> {
+                        hadTurnAfter = slide;
+                        host.wake();
+                    }));
+        }
+        return false;
+    }
+
+    private boolean isBehindAt(long slide) {
+        ControlState state = services.control().state();
+        long nowMs = services.links().clock().nowMs();
+        return nowMs != ClusterClock.UNKNOWN
+                && state.map().stream(scope.streamId())
+                        .filter(stream -> slide + 1 < state.dueThrough(stream, state.clockMs(stream, nowMs)))
+                        .isPresent();
+    }
+
+    private void leaveLine() {
+        if (place != null) {
+            turns.leave(place);
+            place = null;
+            askedTurnAfter = Long.MIN_VALUE;
+        }
     }
 
     /** It goes no further than the boundaries are settled, and uses an answer only for the slides whose range it asked for. */
@@ -127,14 +187,16 @@ final class RingPart implements Site<CountsMerge> {
 
         @Override
         public @Nullable Delivery past(long slide) {
-            if (!inputs.follow(slide) || !earlier.mayCountPast(slide)) {
+            if (slide >= counts.end() || !inputs.follow(slide) || !earlier.mayCountPast(slide)) {
                 return null;
             }
             CountsEntry.Layout layout = counts.layoutAt(slide + 1).orElseThrow();
             ValueRange range = layout.values().get(ring.id().part());
             long through = Math.min(Math.min(settled, layout.through()), inputs.through(range));
             if (through <= slide) {
-                inputs.pull(range);
+                if (mayPullPast(slide)) {
+                    inputs.pull(range);
+                }
                 return null;
             }
             List<Delivery.Piece> pieces = new ArrayList<>();

@@ -36,17 +36,12 @@ final class WindowPart implements Site<WindowOperator> {
         this.id = id;
         this.ring = ring;
         long countsId = ring.id().owner();
+        String name =
+                (id.ranks() ? "tree-" : "total-") + id.seconds() + (id.apartFor() == 0 ? "" : "-" + id.apartFor());
         Job job = new Job(countsId, "the tree of a global window", HashRange.ALL, ring.start());
-        this.host =
-                new OperatorHost<>(node, loop, windowLoop, job, countsId + "/" + id.seconds() + "/" + id.ranks(), this);
-        this.checkpoints = CheckpointFile.beside(
-                feed,
-                (id.ranks() ? "tree-" : "total-") + id.seconds(),
-                platform,
-                loop,
-                SLIDES_BETWEEN_CHECKPOINTS,
-                WindowOperator::slideOf);
-        host.keepCheckpointsIn(checkpoints);
+        this.host = new OperatorHost<>(node, loop, windowLoop, job, countsId + "/" + name, this);
+        this.checkpoints =
+                CheckpointFile.beside(feed, name, platform, loop, SLIDES_BETWEEN_CHECKPOINTS, WindowOperator::slideOf);
     }
 
     OperatorHost<WindowOperator> host() {
@@ -56,6 +51,9 @@ final class WindowPart implements Site<WindowOperator> {
     void update(List<TaskEntry> tasks, long ringFloor, long decidedThrough) {
         floor = ringFloor;
         decided = decidedThrough;
+        if (!tasks.stream().allMatch(TaskEntry::oneOff)) {
+            host.keepCheckpointsIn(checkpoints);
+        }
         host.update(
                 "the distinct values of " + tasks.stream().map(TaskEntry::name).collect(Collectors.joining(", ")),
                 tasks.stream().mapToInt(TaskEntry::priority).max().orElseThrow());

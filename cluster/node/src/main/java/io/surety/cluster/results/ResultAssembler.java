@@ -63,7 +63,7 @@ final class ResultAssembler {
         }
         ResultHeader header = header();
         return new ResultLines(
-                task.name(),
+                task.oneOff() ? "query" : task.name(),
                 windowEnd,
                 header,
                 header.gaps(feeds.backups().gapsIn(task, windowEnd)),

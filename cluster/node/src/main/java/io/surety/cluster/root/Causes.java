@@ -4,6 +4,7 @@ import io.surety.api.NodeAddress;
 import io.surety.control.catalog.Graph;
 import io.surety.control.catalog.Overload;
 import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
 import io.surety.control.controller.ControlReplica;
 import io.surety.mesh.ClusterClock;
 import io.surety.mesh.Links;
@@ -150,6 +151,13 @@ final class Causes {
     long sameThrough(StreamEntry stream, long slide) {
         long heldFrom = control.held().heldLatelyFrom(stream.id());
         return slide < heldFrom ? heldFrom - 1 : Long.MAX_VALUE;
+    }
+
+    /** For a result that was over when its task began, or one that had to wait for those. */
+    static String ofBackfill(TaskEntry task, boolean past) {
+        return past
+                ? "backfill: its window had ended before task " + task.name() + " was applied"
+                : "the task was catching up after its backfill";
     }
 
     /** Why a result that is decided now is delayed or degraded, if it is. */

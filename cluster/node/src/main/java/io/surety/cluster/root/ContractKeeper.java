@@ -224,14 +224,21 @@ final class ContractKeeper {
             long first = done + 1;
             TaskEntry.EarlierContract terms = task.contractAt(first);
             Contract contract = terms.contract();
-            long ceilingMs = stream.hasCeilingAt(first) ? contract.ceilingMs() : 0;
-            String cause = ceilingMs == 0 ? "" : causes.of(stream, task.resultAfter(done), ceilingMs);
+            boolean past = first <= task.bounds().lastPast();
+            long ceilingMs = (past ? !task.oneOff() : stream.hasCeilingAt(first)) ? contract.ceilingMs() : 0;
+            String cause = ceilingMs == 0
+                    ? ""
+                    : past || task.backfills()
+                            ? Causes.ofBackfill(task, past)
+                            : causes.of(stream, task.resultAfter(done), ceilingMs);
             String failure = failures.stream()
                     .filter(run -> run.contains(first))
                     .map(FailedSlides::cause)
                     .findFirst()
                     .orElse(null);
-            long alikeThrough = ceilingMs == 0 ? stream.manualThrough() : causes.sameThrough(stream, first);
+            long alikeThrough = past
+                    ? task.bounds().lastPast()
+                    : ceilingMs == 0 ? stream.manualThrough() : causes.sameThrough(stream, first);
             done = failures.stream()
                     .flatMapToLong(run -> LongStream.of(run.after(), run.through()))
                     .filter(edge -> edge >= first)

@@ -7,6 +7,7 @@ import io.surety.control.catalog.BoundaryMoves;
 import io.surety.control.catalog.ClusterMap;
 import io.surety.control.catalog.CountsEntry;
 import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.Standing;
 import io.surety.control.catalog.StreamEntry;
 import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
@@ -79,7 +80,7 @@ final class RangeBalancer {
         List<CompletableFuture<Look>> looks = new ArrayList<>();
         for (StreamEntry stream : map.startedStreams()) {
             stream.counts().stream()
-                    .filter(counts -> BoundaryMoves.canBeSkewed(map, counts))
+                    .filter(counts -> counts.standing() == Standing.SETTLED && BoundaryMoves.canBeSkewed(map, counts))
                     .forEach(counts -> looks.add(lookAt(stream, counts)));
         }
         loop.when(Async.all(loop, looks), this::act);

@@ -6,6 +6,7 @@ import io.surety.control.catalog.CountsEntry;
 import io.surety.control.controller.ControlReplica;
 import io.surety.dataflow.feed.FeedId;
 import io.surety.dataflow.feed.Mark;
+import io.surety.dataflow.load.Work;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.List;
@@ -16,14 +17,13 @@ final class RangeDirectory {
     private final ControlReplica control;
     private final Loop loop;
     private final long streamId;
-    private final boolean ranks;
+    private final Work.Window window;
     private CountsEntry counts;
     private long settledThrough = Long.MIN_VALUE;
 
-    /** @param ranks whether its windows are those with trees */
-    RangeDirectory(ControlReplica control, Loop loop, long streamId, CountsEntry counts, boolean ranks) {
+    RangeDirectory(ControlReplica control, Loop loop, long streamId, CountsEntry counts, Work.Window window) {
         this.loop = loop;
-        this.ranks = ranks;
+        this.window = window;
         this.control = control;
         this.streamId = streamId;
         this.counts = counts;
@@ -40,7 +40,8 @@ final class RangeDirectory {
     List<RangeCalls.Window> windows(long seconds) {
         refresh();
         return IntStream.range(0, counts.ranges().size())
-                .mapToObj(range -> new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds, ranks))
+                .mapToObj(range -> new RangeCalls.Window(
+                        FeedId.counts(counts.id(), range), seconds, window.ranks(), window.apartFor()))
                 .toList();
     }
 

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a root running for every started task, for as long as this node leads the control group. */
 public final class Roots implements ControlReplica.TaskRoots {
@@ -62,7 +64,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         if (readingLabels.isDone()) {
             readingLabels = Async.all(
                     control.loop(),
-                    control.state().map().tasks().stream()
+                    shownTasks()
                             .map(task -> readLabels(task.id(), Achieved.SPAN_SECONDS / LABELS_A_STEP))
                             .toList());
         }
@@ -71,7 +73,7 @@ public final class Roots implements ControlReplica.TaskRoots {
 
     @Override
     public List<ClusterStatus.TaskStatus> status() {
-        return control.state().map().tasks().stream().map(this::statusOf).toList();
+        return shownTasks().map(this::statusOf).toList();
     }
 
     @Override
@@ -86,6 +88,20 @@ public final class Roots implements ControlReplica.TaskRoots {
         storedPlans.stop();
         streams.values().forEach(StreamRoots::stop);
         streams.clear();
+    }
+
+    private Stream<TaskEntry> shownTasks() {
+        return control.state().map().tasks().stream().filter(task -> !task.oneOff());
+    }
+
+    /** Null if a task is late for no reason that lies in its standing. */
+    private static @Nullable String whyLate(TaskEntry task) {
+        return switch (task.standing()) {
+            case BACKFILL -> "backfill: it is working through the past, with what live work leaves";
+            case TRIAL ->
+                "it is new, and runs as spare work until it fits beside the tasks that were running; if this lasts, add nodes, raise its priority or delete it";
+            case SETTLED -> null;
+        };
     }
 
     private ClusterStatus.TaskStatus statusOf(TaskEntry task) {
@@ -112,7 +128,7 @@ public final class Roots implements ControlReplica.TaskRoots {
             return new ClusterStatus.TaskStatus(
                     task.name(), "warming_up", null, task.first(), null, 0, "its first whole window", null);
         }
-        boolean overdue = stream.hasCeilingAt(task.resultAfter(decided))
+        boolean overdue = (task.backfills() || stream.hasCeilingAt(task.resultAfter(decided)))
                 && clockMs
                         > task.resultAfter(decided) * 1000
                                 + task.definition().contract().ceilingMs();
@@ -126,7 +142,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         return new ClusterStatus.TaskStatus(
                 task.name(),
                 failure != null ? "failing" : overdue ? "delayed" : "running",
-                failure,
+                failure == null && overdue ? whyLate(task) : failure,
                 task.first(),
                 newest,
                 lagSeconds,

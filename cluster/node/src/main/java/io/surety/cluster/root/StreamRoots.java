@@ -30,7 +30,7 @@ final class StreamRoots {
     private final Map<Long, Running> roots = new TreeMap<>();
     private boolean upgrading;
 
-    private record Use(long countsId, GlobalWindow window, boolean ranks) {}
+    private record Use(long countsId, GlobalWindow window, boolean ranks, long apartFor) {}
 
     private record Running(TaskEntry task, TaskRoot root, Collection<Search> searches) {
         boolean needsReplacing() {
@@ -49,12 +49,12 @@ final class StreamRoots {
         Search(StreamEntry stream, CountsEntry counts, Use use) {
             this.use = use;
             guard = services.guards().guard(counts.id(), "the search of a global window");
-            Loop loop =
-                    guard.over(control.loop().forWork(new Work.Window(counts.id(), use.window.seconds(), use.ranks)));
+            Work.Window work = new Work.Window(counts.id(), use.window.seconds(), use.ranks, use.apartFor);
+            Loop loop = guard.over(control.loop().forWork(work));
             wake = new Nudge(loop, this::lookAhead);
             series = new WindowSeries(
                     services,
-                    new RangeDirectory(control, loop, stream.id(), counts, use.ranks),
+                    new RangeDirectory(control, loop, stream.id(), counts, work),
                     use.window.seconds(),
                     this::progressed);
         }
@@ -74,8 +74,10 @@ final class StreamRoots {
         }
 
         void usersChanged() {
-            series.find(use.window.quantilesFor(
-                    users.values().stream().map(Running::task).toList()));
+            List<TaskEntry> tasks = users.values().stream().map(Running::task).toList();
+            series.find(
+                    use.window.quantilesFor(tasks),
+                    tasks.stream().mapToLong(task -> task.bounds().end()).max().orElseThrow());
         }
 
         private void progressed() {
@@ -143,7 +145,8 @@ final class StreamRoots {
         for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
             CountsEntry counts = stream.countsOf(task, window.measure());
             Search search = searches.computeIfAbsent(
-                    new Use(counts.id(), window, window.isRankedBy(task)), use -> new Search(stream, counts, use));
+                    new Use(counts.id(), window, window.isRankedBy(task), task.apartFor()),
+                    use -> new Search(stream, counts, use));
             used.add(search);
             series.put(window, search.series);
         }

@@ -145,14 +145,14 @@ final class TaskRoot {
     }
 
     private void advanceGlobals(StreamEntry stream, TaskEntry task) {
-        long known = windows.throughFrom(globalsThrough());
+        long known = Math.min(task.bounds().end(), windows.throughFrom(globalsThrough()));
         if (task.plan().keyed() == null && known > globalsThrough()) {
             known = inputs.alikeThrough(resultsThrough(), known);
         }
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known), true);
-        } else if (stream.hasCeilingAt(oldestResult) && oldestResult > globalsThrough()) {
+        } else if (task.isPressedAt(stream, oldestResult) && oldestResult > globalsThrough()) {
             byte[] estimate = keeper.approximateGlobals(stream, task, oldestResult);
             if (estimate != null && (task.plan().keyed() != null || knowsInputs(oldestResult))) {
                 decideGlobals(
@@ -170,7 +170,7 @@ final class TaskRoot {
             return;
         }
         if (complete <= resultsThrough()) {
-            if (stream.hasCeilingAt(oldestResult) && oldestResult <= globalsThrough()) {
+            if (task.isPressedAt(stream, oldestResult) && oldestResult <= globalsThrough()) {
                 decideAlone(
                         oldestResult,
                         keeper.partialCoverage(
@@ -185,7 +185,7 @@ final class TaskRoot {
                         ? gather.alikeThrough(oldestResult, gather.advance(resultsThrough(), complete))
                         : complete);
         if (made == resultsThrough()) {
-            if (stream.hasCeilingAt(oldestResult)) {
+            if (task.isPressedAt(stream, oldestResult)) {
                 keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
             }
         } else if (made >= oldestResult && isUncounted(task, oldestResult)) {
@@ -280,7 +280,7 @@ final class TaskRoot {
                 control.machine(),
                 task,
                 services.links().clock().nowMs());
-        long manualThrough = stream().manualThrough();
+        long exactThrough = Math.max(stream().manualThrough(), task.bounds().lastPast());
         List<Span.Item> items = new ArrayList<>();
         long next = task.resultAfter(after);
         while (next <= known) {
@@ -288,7 +288,7 @@ final class TaskRoot {
                 next = task.resultAfter(Math.min(windows.changeAfter(next) - 1, known));
                 continue;
             }
-            Globals globals = keeper.affordable(task, next, windows.exactAt(next), onFallback && next > manualThrough);
+            Globals globals = keeper.affordable(task, next, windows.exactAt(next), onFallback && next > exactThrough);
             items.add(new Span.Item(next, globals.encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, next, items);

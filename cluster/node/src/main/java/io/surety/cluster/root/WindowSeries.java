@@ -57,6 +57,7 @@ final class WindowSeries {
     private boolean goingBack;
     private long wentBackAtMs;
     private long backUntilMs;
+    private long last = Long.MAX_VALUE;
     private long chargedBytes;
     private long progressedAtMs;
     /** Answers to the requests of earlier rounds are ignored. */
@@ -88,8 +89,9 @@ final class WindowSeries {
                 : CompletableFuture.completedFuture(new WindowEstimator.Estimate(slide, false, 0, 0, new TreeMap<>()));
     }
 
-    /** From the next slide that it looks up. */
-    void find(List<BigDecimal> wanted) {
+    /** From the next slide that it looks up, through the last that some task needs. */
+    void find(List<BigDecimal> wanted, long through) {
+        last = through;
         quantiles = wanted;
     }
 
@@ -194,7 +196,8 @@ final class WindowSeries {
     }
 
     private boolean hasRoom() {
-        return known.size() < MAX_SUMMARIES_AHEAD || known.sizeFrom(positions.getLast()) < MAX_SUMMARIES_AHEAD;
+        return Math.max(known.newest(), positions.getFirst()) < last
+                && (known.size() < MAX_SUMMARIES_AHEAD || known.sizeFrom(positions.getLast()) < MAX_SUMMARIES_AHEAD);
     }
 
     /** That of the slowest task whose next summary was let go. */
@@ -235,7 +238,7 @@ final class WindowSeries {
 
     private CompletableFuture<Batch> nextBatch() {
         long after = nextStart();
-        long limit = Objects.requireNonNullElse(known.endOfGapAt(after), Long.MAX_VALUE);
+        long limit = Objects.requireNonNullElse(known.endOfGapAt(after), last);
         List<RangeCalls.Window> ranges = directory.windows(seconds);
         asked = ranges.stream()
                 .map(range -> services.links()

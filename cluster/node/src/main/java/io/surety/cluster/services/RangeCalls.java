@@ -17,18 +17,18 @@ import java.util.function.LongUnaryOperator;
 
 /** What a root asks of the owners of a value range. Every request names its slides, so any owner answers alike. */
 public final class RangeCalls {
-    /** A window over one range's ring. */
-    public record Window(FeedId ring, long seconds, boolean ranks) {
+    /** A window over one range's ring, as in {@link Work.Window}. */
+    public record Window(FeedId ring, long seconds, boolean ranks, long apartFor) {
         public Work work() {
-            return new Work.Window(ring.owner(), seconds, ranks);
+            return new Work.Window(ring.owner(), seconds, ranks, apartFor);
         }
 
         ByteWriter write(ByteWriter out) {
-            return ring.write(out).putVarint(seconds).putBoolean(ranks);
+            return ring.write(out).putVarint(seconds).putBoolean(ranks).putVarint(apartFor);
         }
 
         static Window read(ByteReader in) {
-            return new Window(FeedId.read(in), in.getVarint(), in.getBoolean());
+            return new Window(FeedId.read(in), in.getVarint(), in.getBoolean(), in.getVarint());
         }
     }
 

@@ -81,7 +81,7 @@ class WindowOperatorTest {
                     platform,
                     platform.mainLoop(),
                     ring,
-                    new RangeCalls.Window(ring.id(), SECONDS, true),
+                    new RangeCalls.Window(ring.id(), SECONDS, true, 0),
                     floor,
                     start,
                     this::giveTurn);

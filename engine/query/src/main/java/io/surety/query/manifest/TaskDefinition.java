@@ -1,5 +1,6 @@
 package io.surety.query.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.surety.query.graph.Source;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
@@ -7,17 +8,37 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task as a manifest declares it, with its plan.
  *
  * @param stream the one that the plan reads, which may be derived
+ * @param from the first window_end that a manifest asks for, if any. It counts only as the task is made, so none is stored.
  */
 public record TaskDefinition(
-        String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan, Upstream upstream) {
+        String name,
+        String sql,
+        Contract contract,
+        long retainMs,
+        String stream,
+        QueryPlan plan,
+        Upstream upstream,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long from) {
     public TaskDefinition {
         // Absent from definitions that were stored without it.
         upstream = Objects.requireNonNullElse(upstream, Upstream.NONE);
+    }
+
+    public TaskDefinition(
+            String name,
+            String sql,
+            Contract contract,
+            long retainMs,
+            String stream,
+            QueryPlan plan,
+            Upstream upstream) {
+        this(name, sql, contract, retainMs, stream, plan, upstream, null);
     }
 
     public TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
@@ -46,6 +67,14 @@ public record TaskDefinition(
 
     public TaskDefinition withTerms(Contract newContract, long newRetainMs) {
         return new TaskDefinition(name, sql, newContract, newRetainMs, stream, plan, upstream);
+    }
+
+    public TaskDefinition withFrom(@Nullable Long windowEnd) {
+        return new TaskDefinition(name, sql, contract, retainMs, stream, plan, upstream, windowEnd);
+    }
+
+    public TaskDefinition named(String other) {
+        return new TaskDefinition(other, sql, contract, retainMs, stream, plan, upstream, from);
     }
 
     public TaskDefinition withPlan(QueryPlan other) {

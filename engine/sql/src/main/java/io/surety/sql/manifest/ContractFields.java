@@ -9,14 +9,22 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A task's contract and retention in a manifest. */
+/** A task's contract, retention and start in a manifest. */
 public final class ContractFields {
     private static final Duration LONGEST = Duration.ofDays(366);
+
+    private static final long YEAR_0 = -62_167_219_200L;
+    private static final long YEAR_10000 = 253_402_300_800L;
 
     private ContractFields() {}
 
     public static long retainMs(Entry retain) {
         return retain.durationMs(1000, LONGEST, Duration.ofHours(1));
+    }
+
+    /** A task's first window_end, or null. */
+    public static @Nullable Long from(Entry from) {
+        return from.isPresent() ? Long.valueOf(from.wholeNumber(YEAR_0, YEAR_10000)) : null;
     }
 
     public static Contract read(Entry contract) {

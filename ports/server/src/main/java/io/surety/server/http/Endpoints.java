@@ -96,6 +96,13 @@ public final class Endpoints {
                         "task_id"),
                 endpoint(GET, "/v1/streams/NAME/readings", past::readings, "from", "until", "key", "progress"),
                 endpoint(GET, "/v1/streams/NAME/rows", past::rows, "as_of", "key", "progress"),
+                new Endpoint(
+                        POST,
+                        path("/v1/query"),
+                        Set.of(Role.READ),
+                        List.of("progress"),
+                        MAX_DOCUMENT_BYTES,
+                        new QueryCall(gateway, compiler)::post),
                 endpoint(POST, "/v1/streams/NAME/clock", new ClockCall(gateway)::post),
                 new Endpoint(PUT, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::put),
                 new Endpoint(DELETE, SENDER_PATH, Set.of(Role.INGEST), List.of(), MAX_DOCUMENT_BYTES, senders::delete),

@@ -61,7 +61,7 @@ record PastCall(Gateway gateway) {
     }
 
     /** Says in a last line that the reply is whole, since a proxy may end one cleanly when its node dies. */
-    private static final class Ended implements Subscription {
+    static final class Ended implements Subscription {
         private final Subscription lines;
         private volatile boolean told;
 
@@ -78,6 +78,11 @@ record PastCall(Gateway gateway) {
                 told = piece.length == 0;
                 return told ? END : piece;
             });
+        }
+
+        @Override
+        public CompletableFuture<Boolean> dropped() {
+            return lines.dropped();
         }
 
         @Override

@@ -30,6 +30,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.numbered.Taught;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -282,6 +283,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<PastLines> read(String stream, PastQuery query) {
         return node.read(stream, query);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> query(TaskDefinition task, long from, long until, Ticket ticket) {
+        return node.query(task, from, until, ticket);
     }
 
     @Override

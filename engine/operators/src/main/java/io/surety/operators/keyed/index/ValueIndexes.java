@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The value indexes at one replica of a partition, on its loop. Tasks that measure the same over equal windows share one. */
@@ -22,11 +23,14 @@ public final class ValueIndexes {
     /** Sorting and writing so many takes a millisecond or two, and they are all that a layer keeps on the heap. */
     private static final int RUN_ENTRIES = 100_000;
 
+    private static final String FORKS = "-forks";
+
     private final Disk disk;
     private final String directory;
     private final int runEntries;
     private final Map<String, ValueIndex> byName = new TreeMap<>();
     private @Nullable List<QueryPlan> lastPlans;
+    private @Nullable Set<Long> lastApart;
     private @Nullable ValueIndexes parent;
     private long sharedThrough;
     private int forks;
@@ -54,6 +58,28 @@ public final class ValueIndexes {
         return fork;
     }
 
+    /** Indexes that one task has alone, since it is elsewhere in time than the others. */
+    public ValueIndexes apartFor(long taskId) {
+        return new ValueIndexes(disk, apartDirectory() + "/" + taskId, runEntries);
+    }
+
+    /** Deletes the indexes that were apart for any other tasks. Their readers must have been closed. */
+    public void keepApartOnly(Set<Long> taskIds) {
+        if (!taskIds.equals(lastApart)) {
+            lastApart = taskIds;
+            Set<String> kept = taskIds.stream()
+                    .flatMap(id -> Stream.of(id.toString(), id + FORKS))
+                    .collect(Collectors.toSet());
+            disk.list(apartDirectory()).stream()
+                    .filter(name -> !kept.contains(name))
+                    .forEach(name -> disk.delete(apartDirectory() + "/" + name));
+        }
+    }
+
+    private String apartDirectory() {
+        return directory + "-apart";
+    }
+
     private ValueIndex indexOf(String name, long windowSeconds) {
         return byName.computeIfAbsent(
                 name,
@@ -63,7 +89,7 @@ public final class ValueIndexes {
     }
 
     private String forksDirectory() {
-        return directory + "-forks";
+        return directory + FORKS;
     }
 
     /** Deletes the indexes that none of these plans uses, once their readers have gone. */
