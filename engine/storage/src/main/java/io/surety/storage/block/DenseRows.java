@@ -301,12 +301,12 @@ final class DenseRows {
 
     /** The same at every replica, and about the most that {@link #heapBytes} can be. */
     long chargedBytes() {
-        long unsettled = size() - settledRows;
+        int unsettled = size() - settledRows;
         long piles = unsettled == 0 ? 0 : (long) keyBits.length * Long.SIZE / StripeOrder.KEYS;
         return OBJECT_BYTES
                 + HeapSize.of(keyBits)
                 + settledBytes
-                + unsettled * DealtRows.bytesOfRow(layout, wide)
+                + (long) unsettled * DealtRows.bytesOfRow(layout, wide)
                 + piles * DealtRows.bytesOfPile(layout, wide);
     }
 

@@ -38,7 +38,7 @@ final class StripeOrder {
     }
 
     static int stripeOf(int stamp) {
-        return stamp >>> ListedRows.MILLISECOND_BITS + KEY_BITS;
+        return stamp >>> (ListedRows.MILLISECOND_BITS + KEY_BITS);
     }
 
     /** Call it once all rows are in. Returns a bit for each tile that has any, each of which must then be {@link #sort}ed. */
@@ -105,7 +105,7 @@ final class StripeOrder {
         if (to - from <= MOST_INSERTED) {
             insertEach(from, to);
         } else if (!isFalling(from, to)) {
-            IntArrays.quickSort(order, from, to, (one, other) -> compare(other, one));
+            IntArrays.quickSort(order, from, to, (one, other) -> -compare(one, other));
         }
         order[first] = order[--to];
         IntArrays.reverse(order, from, to);
