@@ -14,8 +14,14 @@ import java.io.Reader;
  */
 final class EndlessReader extends Reader {
     private final Reader text;
+    private final Runnable onText;
 
     EndlessReader(InputStream body) {
+        this(body, () -> {});
+    }
+
+    EndlessReader(InputStream body, Runnable onText) {
+        this.onText = onText;
         this.text = new InputStreamReader(body, UTF_8);
     }
 
@@ -25,6 +31,7 @@ final class EndlessReader extends Reader {
         if (count < 0) {
             throw new EOFException("the reply was cut short");
         }
+        onText.run();
         return count;
     }
 

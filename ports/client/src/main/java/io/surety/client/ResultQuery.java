@@ -37,6 +37,11 @@ record ResultQuery(
         return new ResultQuery(task, until, limit, step, rows, key, false, afterFailure, share, credentials);
     }
 
+    ResultQuery changesOnly() {
+        return new ResultQuery(
+                task, until, limit, step, Results.RowMode.CHANGES, key, skipEmpty, afterFailure, share, credentials);
+    }
+
     URI uri(URI node, @Nullable String taskId, @Nullable Long from) {
         StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?progress=true&step=" + step);
         path.append("&rows=").append(rows.name().toLowerCase(Locale.ROOT));

@@ -31,6 +31,9 @@ final class ResultReader implements Runnable {
     private static final long MOST_DOUBLINGS = 6;
     // A node sends empty lines while it loads a result too, and may then find that it has no room for it.
     private static final Duration LONGEST_LOAD = Duration.ofSeconds(30);
+    private static final Duration STANDBY_PAUSE = Duration.ofMillis(500);
+    // Each try may cost a node the loading of all the rows.
+    private static final Duration REFUSED_STANDBY_PAUSE = Duration.ofSeconds(10);
     // The client depends on no JSON library. The pattern cannot match inside a string, where quotes are escaped.
     private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
     private static final Pattern PROGRESS =
@@ -41,7 +44,11 @@ final class ResultReader implements Runnable {
     private final Duration overdue;
     private final Duration giveUpAfter;
     private final boolean spare;
-    private final int silenceMs;
+    private final boolean covered;
+    private final @Nullable Standby standby;
+    /** Whether this connection asks for less than the program wants, so that its lines only show what is decided. */
+    private boolean watching;
+
     private long fruitlessWaits;
     private long pauseMs;
     /** The window_end that this connection has got to. Another may have taken the sequence further. */
@@ -54,12 +61,33 @@ final class ResultReader implements Runnable {
             Duration giveUpAfter,
             int index,
             int connections) {
+        this(query, sequence, overdue, giveUpAfter, index > 0, connections > 1, null);
+    }
+
+    /** One of a main connection and its standby. */
+    ResultReader(ResultQuery query, ResultSequence sequence, Duration overdue, Duration giveUpAfter, Standby standby) {
+        this(query, sequence, overdue, giveUpAfter, false, false, standby);
+    }
+
+    private ResultReader(
+            ResultQuery query,
+            ResultSequence sequence,
+            Duration overdue,
+            Duration giveUpAfter,
+            boolean spare,
+            boolean covered,
+            @Nullable Standby standby) {
         this.query = query;
         this.sequence = sequence;
         this.overdue = overdue;
         this.giveUpAfter = giveUpAfter;
-        this.spare = index > 0;
-        this.silenceMs = connections > 1 ? COVERED_SILENCE_MS : SILENCE_MS;
+        this.spare = spare;
+        this.covered = covered;
+        this.standby = standby;
+    }
+
+    void start() {
+        Thread.ofPlatform().daemon().name("surety-results").start(this);
     }
 
     @Override
@@ -68,20 +96,43 @@ final class ResultReader implements Runnable {
             if (spare) {
                 sequence.awaitStart();
             }
-            for (URI node = sequence.swapNode(null); !sequence.ended(); node = sequence.swapNode(node)) {
-                try {
-                    sequence.noteForeign(node, false);
-                    resume(node);
-                } catch (IOException e) {
-                    failed(HttpFailures.unreachable(node, e));
-                } catch (SuretyException e) {
-                    failed(e.code() == ErrorCode.MISDIRECTED ? misdirected(node) : e);
+            while (!sequence.ended()
+                    && !(standsBy() && Objects.requireNonNull(standby).dismisses())) {
+                URI node = sequence.swapNode(null);
+                SuretyException failure = use(node);
+                sequence.giveBack(node);
+                if (failure != null) {
+                    failed(failure);
                 }
             }
         } catch (InterruptedException | RuntimeException | Error e) {
             // A line that is too large for the heap ends here. Nothing else would tell the program.
             sequence.end(new SuretyException(ErrorCode.INTERNAL, "the subscriber stopped: " + e));
         }
+    }
+
+    /** Returns why the node was left, if it failed. */
+    private @Nullable SuretyException use(URI node) throws InterruptedException {
+        try {
+            sequence.noteForeign(node, false);
+            do {
+                watching = shouldWatch();
+                resume(node);
+            } while (watching != shouldWatch() && !sequence.ended());
+            return null;
+        } catch (IOException e) {
+            return HttpFailures.unreachable(node, e);
+        } catch (SuretyException e) {
+            return e.code() == ErrorCode.MISDIRECTED ? misdirected(node) : e;
+        }
+    }
+
+    private boolean standsBy() {
+        return standby != null && !standby.isMain(this);
+    }
+
+    private boolean shouldWatch() {
+        return standsBy() && query.rows() == Results.RowMode.ALL;
     }
 
     private SuretyException misdirected(URI node) {
@@ -92,6 +143,11 @@ final class ResultReader implements Runnable {
     }
 
     private void failed(SuretyException failure) throws InterruptedException {
+        if (standsBy()) {
+            // The main connection may have earlier results to bring, and will meet any failure that matters.
+            Thread.sleep(failure.code() == ErrorCode.OVERLOADED ? REFUSED_STANDBY_PAUSE : STANDBY_PAUSE);
+            return;
+        }
         long unservedNs =
                 Math.max(sequence.unservedNs(), failure.code() == ErrorCode.OVERLOADED ? sequence.noteRefused() : 0);
         if (!failure.code().retryable() || unservedNs > Waits.toNanos(giveUpAfter)) {
@@ -131,10 +187,9 @@ final class ResultReader implements Runnable {
         Long base = base();
         boolean oneResult =
                 query.skipEmpty() && base != null && position != null && position > base && !sequence.lastWasEmpty();
-        HttpURLConnection http = (HttpURLConnection) (oneResult ? query.keepingEmpty() : query)
-                .uri(node, sequence.taskId(), position)
-                .toURL()
-                .openConnection(Proxy.NO_PROXY);
+        ResultQuery asked = watching ? query.changesOnly() : oneResult ? query.keepingEmpty() : query;
+        HttpURLConnection http = (HttpURLConnection)
+                asked.uri(node, sequence.taskId(), position).toURL().openConnection(Proxy.NO_PROXY);
         if (http instanceof HttpsURLConnection https) {
             query.credentials().tls().ifPresent(tls -> {
                 https.setSSLSocketFactory(tls.getSocketFactory());
@@ -143,13 +198,14 @@ final class ResultReader implements Runnable {
             });
         }
         http.setConnectTimeout(CONNECT_MS);
+        int silenceMs = covered || (standby != null && standby.isWanted()) ? COVERED_SILENCE_MS : SILENCE_MS;
         http.setReadTimeout((int) Math.min(silenceMs, patience().toMillis()));
         try {
             if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
                 InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
                 throw HttpFailures.ofReply(new String(body.readNBytes(1 << 16), UTF_8));
             }
-            readLines(new BufferedReader(new EndlessReader(http.getInputStream()), 1 << 16), oneResult);
+            readLines(new BufferedReader(new EndlessReader(http.getInputStream(), this::heard), 1 << 16), oneResult);
         } catch (SocketTimeoutException e) {
             fruitlessWaits++;
             throw e;
@@ -158,16 +214,31 @@ final class ResultReader implements Runnable {
         }
     }
 
-    /** Returns when the subscription is over, a result is overdue, or the one result has come. A reply that is cut short throws. */
+    private void heard() {
+        if (standby != null && standby.isMain(this)) {
+            standby.noteMainHeard();
+        }
+    }
+
+    /**
+     * Returns when the subscription is over, a result is overdue, the one result has come, or this connection's part has
+     * changed. A reply that is cut short throws.
+     */
     private void readLines(BufferedReader lines, boolean oneResult) throws IOException, InterruptedException {
         boolean first = true;
         boolean opened = false;
         Long wanted = sequence.next();
         long deadlineNs = deadline();
         long loadedNs = System.nanoTime() + LONGEST_LOAD.toNanos();
-        while (!sequence.ended()) {
+        boolean loaded = false;
+        while (!sequence.ended() && keepsItsPart()) {
+            long askedNs = System.nanoTime();
             String json = Objects.requireNonNull(lines.readLine());
-            if (takeProgress(json)) {
+            if (loaded && standby != null && standby.isMain(this)) {
+                standby.noteLine(System.nanoTime() - askedNs);
+            }
+            loaded |= opened && !json.isEmpty();
+            if (takeProgress(json, opened)) {
                 // The opening line only says where the connection starts.
                 if (!opened) {
                     opened = true;
@@ -201,6 +272,10 @@ final class ResultReader implements Runnable {
         }
     }
 
+    private boolean keepsItsPart() {
+        return standby == null || (watching == shouldWatch() && (standby.isMain(this) || standby.isWanted()));
+    }
+
     private void takeResult(String json, boolean first) throws InterruptedException {
         Matcher result = WINDOW_END.matcher(json);
         if (!result.find()) {
@@ -208,18 +283,29 @@ final class ResultReader implements Runnable {
         }
         boolean whole = query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
         long windowEnd = Long.parseLong(result.group(1));
-        sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
+        if (watching) {
+            Objects.requireNonNull(standby).takeOverIfLate(this, windowEnd, false);
+        } else {
+            if (standby != null) {
+                standby.noteResult(json.length());
+            }
+            sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
+        }
         position = query.after(windowEnd);
     }
 
     /** Says whether the line was one that tells where to resume. */
-    private boolean takeProgress(String json) {
+    private boolean takeProgress(String json, boolean opened) throws InterruptedException {
         Matcher progress = PROGRESS.matcher(json);
         if (!progress.lookingAt()) {
             return false;
         }
         position = progress.group(2) == null ? ResultQuery.FIRST : Long.parseLong(progress.group(2));
-        sequence.reach(progress.group(1), position);
+        if (!watching) {
+            sequence.reach(progress.group(1), position);
+        } else if (opened) {
+            Objects.requireNonNull(standby).takeOverIfLate(this, position - 1, true);
+        }
         return true;
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,13 @@ final class ResultSequence {
     /** Gives back a node and takes the one that has been unused for longest. */
     synchronized URI swapNode(@Nullable URI used) {
         if (used != null) {
-            freeNodes.add(used);
+            giveBack(used);
         }
         return freeNodes.remove();
+    }
+
+    synchronized void giveBack(URI used) {
+        freeNodes.add(used);
     }
 
     /** Notes whether a node was of another cluster when last asked, and says whether all of them were. */
@@ -129,6 +134,20 @@ final class ResultSequence {
             wait();
         }
         return start != null && start == ResultQuery.FIRST;
+    }
+
+    /** Says whether a result is no longer wanted after a wait, which goes on while it is the program that is slow. */
+    synchronized boolean awaitPast(long windowEnd, long patienceMs) throws InterruptedException {
+        long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMs);
+        while (!ended && (next == null || next <= windowEnd)) {
+            if (offering > 0) {
+                untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMs);
+            } else if (untilNs - System.nanoTime() <= 0) {
+                return false;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, untilNs - System.nanoTime());
+        }
+        return true;
     }
 
     synchronized void offer(Results.Line line) throws InterruptedException {

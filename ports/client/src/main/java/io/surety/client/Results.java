@@ -43,12 +43,16 @@ public final class Results implements AutoCloseable {
                 builder.share,
                 builder.credentials);
         sequence = new ResultSequence(query, builder.taskId, builder.from, builder.nodes);
-        int connections = Math.min(builder.connections, builder.nodes.size());
+        Duration overdue = builder.overdue;
+        Duration giveUpAfter = builder.giveUpAfter;
+        if (builder.connections == Builder.WITH_STANDBY && builder.nodes.size() > 1) {
+            new Standby(query, sequence, standby -> new ResultReader(query, sequence, overdue, giveUpAfter, standby))
+                    .start();
+            return;
+        }
+        int connections = Math.clamp(builder.connections, 1, builder.nodes.size());
         for (int index = 0; index < connections; index++) {
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("surety-results")
-                    .start(new ResultReader(query, sequence, builder.overdue, builder.giveUpAfter, index, connections));
+            new ResultReader(query, sequence, overdue, giveUpAfter, index, connections).start();
         }
     }
 
@@ -92,6 +96,8 @@ public final class Results implements AutoCloseable {
 
     /** What to subscribe to. The first methods mirror the parameters of the HTTP call. */
     public static final class Builder {
+        private static final int WITH_STANDBY = 0;
+
         private final List<URI> nodes;
         private final String task;
         private final Credentials credentials;
@@ -105,7 +111,7 @@ public final class Results implements AutoCloseable {
         private boolean skipEmpty;
         private boolean afterFailure;
         private String share = "";
-        private int connections = 1;
+        private int connections = WITH_STANDBY;
         private Duration overdue = Duration.ofSeconds(5);
         private Duration giveUpAfter = Duration.ofMinutes(5);
 
@@ -174,7 +180,10 @@ public final class Results implements AutoCloseable {
             return this;
         }
 
-        /** Listens to this many nodes at once and takes each line from the first. With 2, one node's fault costs no time. */
+        /**
+         * Listens to exactly this many nodes at once, and takes each line from the first. By default a second node stands by
+         * while results are waited for, and sends only their changes.
+         */
         public Builder connections(int count) {
             connections = (int) positive(count, "connections");
             return this;

@@ -103,7 +103,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Nodes that a subscriber listens to at once. Default: one more than a fault strikes.")
+            description = "Nodes that a subscriber listens to at once. Default: the client's own; 3 for pairs.")
     private @Nullable Integer connections;
 
     @Option(
@@ -298,9 +298,7 @@ final class BenchCommand implements Callable<Integer> {
                 fleet.batchPlugs,
                 rows,
                 subscribers,
-                Objects.requireNonNullElse(
-                        connections,
-                        scenario == Scenario.PAIRS ? 3 : scenario == Scenario.EVENTS ? 0 : faultCount > 0 ? 2 : 1),
+                Objects.requireNonNullElse(connections, scenario == Scenario.PAIRS ? 3 : 0),
                 Objects.requireNonNullElse(checkedHomes, affordableHomes),
                 textKeys);
     }

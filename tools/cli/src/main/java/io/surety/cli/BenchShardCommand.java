@@ -88,8 +88,8 @@ final class BenchShardCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Nodes that a subscriber listens to at once. Default: ${DEFAULT-VALUE}.")
-    private int connections = 1;
+            description = "Nodes that a subscriber listens to at once. Default: the client's own.")
+    private int connections = 0;
 
     @Option(
             names = "--check-every",
@@ -102,8 +102,8 @@ final class BenchShardCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (connections < 1) {
-            throw new IllegalArgumentException("--connections must be at least 1");
+        if (connections < 0) {
+            throw new IllegalArgumentException("--connections cannot be negative");
         }
         int daySeconds = Objects.requireNonNullElse(day, 2 * windowSeconds);
         Plan plan = new Plan(

@@ -126,10 +126,11 @@ public final class ShardRun {
         // Joining rows is work for a node, so each task is followed at another, from the middle of the shard's own.
         List<String> urls = new ArrayList<>(api.urls());
         Collections.rotate(urls, -(meteredUrls.size() / 2 + subscribers.size()));
-        Results.Builder request = Results.of(
-                        urls, api.credentials(), record.task().name())
-                .from(plan.firstEnd())
-                .connections(connections);
+        Results.Builder request =
+                Results.of(urls, api.credentials(), record.task().name()).from(plan.firstEnd());
+        if (connections > 0) {
+            request.connections(connections);
+        }
         if (record.task().shape() == Task.Shape.OUTLIERS && plan.shards() > 1) {
             request.share(shard, plan.shards());
         }
