@@ -111,6 +111,31 @@ class WebhookCursorTest {
     }
 
     @Test
+    void aStandbySendsOnlyWhatASilentSenderHasNotAndWithin300Ms() {
+        apply(HOOK, false);
+        homes.run(1);
+        Webhooks.Duty duty = duties(2).getFirst();
+        long first = duty.cursor().windowEnd();
+        assertThat(standbyDuties(1)).containsExactly(duty);
+        assertThat(standbyDuties(0)).isEmpty();
+        assertThat(turn(2, duty, first)).isEqualTo(Webhooks.Turn.SEND);
+        assertThat(turn(1, duty, first)).isEqualTo(Webhooks.Turn.WAIT);
+
+        homes.cluster.gateway(2).webhooks().note(duty.id(), new Webhooks.Cursor(first, true, null, null));
+        assertThat(turn(1, duty, first)).isEqualTo(Webhooks.Turn.SKIP);
+        assertThat(turn(1, duty, first + 1)).isEqualTo(Webhooks.Turn.WAIT);
+
+        homes.simulation
+                .network()
+                .cut(
+                        homes.cluster.machine(2).address(),
+                        homes.cluster.machine(1).address());
+        long cutMs = homes.simulation.nowMs();
+        assertThat(turn(1, duty, first + 1)).isEqualTo(Webhooks.Turn.SEND);
+        assertThat(homes.simulation.nowMs() - cutMs).isLessThan(300);
+    }
+
+    @Test
     void aSenderThatReachesOnlyTheControllerHandsOn() {
         homes = new Homes(1, 5);
         addTask();
@@ -169,6 +194,14 @@ class WebhookCursorTest {
 
     private List<Webhooks.Duty> duties(int sender) {
         return at(sender, node -> node.webhooks().duties());
+    }
+
+    private List<Webhooks.Duty> standbyDuties(int standby) {
+        return at(standby, node -> node.webhooks().standbyDuties());
+    }
+
+    private Webhooks.Turn turn(int asker, Webhooks.Duty duty, long windowEnd) {
+        return at(asker, node -> node.webhooks().turnFor(duty.id(), windowEnd));
     }
 
     private Webhooks.Status status() {

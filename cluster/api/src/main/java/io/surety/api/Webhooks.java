@@ -61,6 +61,14 @@ public interface Webhooks {
         }
     }
 
+    /** What a node is to do with a result. */
+    enum Turn {
+        SEND,
+        /** Another node has dealt with it. */
+        SKIP,
+        WAIT
+    }
+
     /** What a node has done with a duty, and whether the next node should try. */
     record Report(long id, Cursor cursor, boolean handsOn) {}
 
@@ -83,6 +91,15 @@ public interface Webhooks {
 
     /** This node's, of tasks that have started. It asks no other, and fails while this one may not serve. */
     CompletableFuture<List<Duty>> duties();
+
+    /** The same for those that it would send next. It follows their results too, to step in at once. */
+    CompletableFuture<List<Duty>> standbyDuties();
+
+    /** Whether this node is to post a result now. A standby is to if the sender does not answer. */
+    CompletableFuture<Turn> turnFor(long id, long windowEnd);
+
+    /** Notes how far this node has got, for the standby to ask. */
+    void note(long id, Cursor cursor);
 
     /** Commits them as one change. Those of duties that this node no longer has are ignored. */
     CompletableFuture<Void> report(List<Report> reports);

@@ -7,6 +7,7 @@ import io.surety.api.Refusals;
 import io.surety.api.StreamsView;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.gateway.WebhookProgress;
 import io.surety.cluster.hosting.ReplicaHealth;
 import io.surety.cluster.hosting.Replicas;
 import io.surety.cluster.results.Gathers;
@@ -69,6 +70,7 @@ final class Member {
     private final Gathers gathers;
     private final Witness witness;
     private final ClientRequests requests;
+    private final WebhookProgress webhookProgress;
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
     private boolean sweptDisk;
@@ -98,6 +100,7 @@ final class Member {
                 new Guards(platform),
                 new Lacks());
         this.requests = new ClientRequests(services);
+        this.webhookProgress = new WebhookProgress(services);
         this.replicas = new Replicas(
                 services, new Inquests(services, (stream, batch) -> requests.ingest(stream, 0, batch, null)));
         this.witness = new Witness(links, refusals, () -> formation.identity().nodes());
@@ -133,6 +136,10 @@ final class Member {
 
     NodeServices services() {
         return services;
+    }
+
+    WebhookProgress webhookProgress() {
+        return webhookProgress;
     }
 
     /** Ends its part in its groups, and takes none in any that is made from now on. */

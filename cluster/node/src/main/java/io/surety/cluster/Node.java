@@ -176,7 +176,8 @@ public final class Node implements Gateway {
 
     @Override
     public Webhooks webhooks() {
-        return new WebhookRequests(loop, () -> member().services(), () -> member().requests());
+        return new WebhookRequests(
+                loop, () -> member().services(), () -> member().requests(), () -> member().webhookProgress());
     }
 
     @Override

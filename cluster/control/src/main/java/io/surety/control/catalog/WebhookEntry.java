@@ -33,6 +33,11 @@ public record WebhookEntry(Webhooks.Duty duty, String node) {
         return inTurn(map, attendance).getFirst();
     }
 
+    /** Whether a node is the one that would send it next. */
+    public boolean hasStandbyAt(String candidate, ClusterMap map, Attendance attendance) {
+        return inTurn(map, attendance).indexOf(candidate) == 1;
+    }
+
     /** The sender, and then the others that could be. Turns run from the last member, which is the least likely to be the controller. */
     List<String> inTurn(ClusterMap map, Attendance attendance) {
         List<String> all = new ArrayList<>(

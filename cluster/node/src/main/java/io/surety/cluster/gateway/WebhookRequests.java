@@ -10,10 +10,12 @@ import io.surety.mesh.Async;
 import io.surety.platform.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Shows a node's server the webhooks in the control state. The suppliers are called on the main loop, and the second refuses unless the node may serve. */
-public record WebhookRequests(Loop loop, Supplier<NodeServices> node, Supplier<ClientRequests> requests)
+public record WebhookRequests(
+        Loop loop, Supplier<NodeServices> node, Supplier<ClientRequests> requests, Supplier<WebhookProgress> progress)
         implements Webhooks {
     /** Well over the time for which a cursor goes uncommitted. */
     private static final long BEHIND_SECONDS = 15;
@@ -23,18 +25,45 @@ public record WebhookRequests(Loop loop, Supplier<NodeServices> node, Supplier<C
         return Async.call(loop, () -> {
             NodeServices services = node.get();
             ControlState state = services.control().state();
-            List<Duty> duties = state.webhooks().stream()
-                    .filter(entry -> entry.sender(state.map(), state.attendance())
-                            .equals(services.links().self()))
-                    .flatMap(entry ->
-                            state.startedTask(entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
-                    .toList();
+            List<Duty> duties = dutiesIn(
+                    state,
+                    entry -> entry.sender(state.map(), state.attendance())
+                            .equals(services.links().self()));
             if (services.links().peers().cutOff() && !duties.isEmpty()) {
                 handOn(services, duties);
             }
             requireServing();
             return CompletableFuture.completedFuture(duties);
         });
+    }
+
+    @Override
+    public CompletableFuture<List<Duty>> standbyDuties() {
+        return Async.call(loop, () -> {
+            requireServing();
+            ControlState state = node.get().control().state();
+            String self = node.get().links().self();
+            return CompletableFuture.completedFuture(
+                    dutiesIn(state, entry -> entry.hasStandbyAt(self, state.map(), state.attendance())));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Turn> turnFor(long id, long windowEnd) {
+        return Async.call(loop, () -> progress.get().turnFor(id, windowEnd));
+    }
+
+    @Override
+    public void note(long id, Cursor cursor) {
+        loop.execute(() -> progress.get().note(id, cursor.owedFrom()));
+    }
+
+    private static List<Duty> dutiesIn(ControlState state, Predicate<WebhookEntry> wanted) {
+        return state.webhooks().stream()
+                .filter(wanted)
+                .flatMap(entry ->
+                        state.startedTask(entry.duty().taskId()).map(task -> entry.dutyFor(task.entry())).stream())
+                .toList();
     }
 
     /** A controller that still reaches this node would leave them with it. If this fails, the next look tries again. */

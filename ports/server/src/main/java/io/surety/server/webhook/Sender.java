@@ -24,13 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows a task for one webhook, as any subscriber does, and posts each change until it is taken. It runs on its own thread
- * until that is interrupted, or until it has failed so often that another node should try.
+ * until that is interrupted, or until it has failed so often that another node should try. At a standby it runs just the
+ * same, but its turn comes only if the sender is silent.
  */
 final class Sender implements Runnable {
     static final int MOST_FAILURES = 6;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     static final String UNREADABLE = "the results cannot be read: ";
+
+    private static final long FIRST_TURN_WAIT_MS = 40;
+    private static final long LONGEST_TURN_WAIT_MS = 500;
 
     private final Gateway gateway;
     private final Receivers receivers;
@@ -151,17 +155,19 @@ final class Sender implements Runnable {
                 return;
             }
             Webhooks.Missed missed = first ? duty.missedBefore(cursor, line.windowEnd()) : null;
-            if (news) {
-                deliver(line, whole, missed, source);
+            if (news && !deliver(line, whole, missed, source)) {
+                missed = null;
             }
             note(null);
             cursor = new Webhooks.Cursor(line.windowEnd(), true, missed == null ? cursor.missed() : missed, null);
+            gateway.webhooks().note(duty.id(), cursor);
             from = line.windowEnd();
             failures = 0;
         }
     }
 
-    private void deliver(ResultLine line, boolean whole, Webhooks.@Nullable Missed missed, Subscription source)
+    /** False if another node has done it. */
+    private boolean deliver(ResultLine line, boolean whole, Webhooks.@Nullable Missed missed, Subscription source)
             throws InterruptedException, Undelivered {
         String name = duty.definition().name();
         String id = Long.toHexString(ScopedId.of(gateway.clusterId(), duty.id())) + "-" + line.windowEnd();
@@ -175,6 +181,9 @@ final class Sender implements Runnable {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
+            if (!awaitTurn(line.windowEnd(), source)) {
+                return false;
+            }
             var body = new SequenceInputStream(
                     new ByteArrayInputStream(opening), new ByteArrayInputStream(line.bytes(), line.start() + 1, rest));
             try {
@@ -182,7 +191,8 @@ final class Sender implements Runnable {
                 break;
             } catch (Undelivered e) {
                 note(e.getMessage());
-                if (failures + 1 >= MOST_FAILURES || isDroppedInPause(source)) {
+                if (failures + 1 >= MOST_FAILURES
+                        || isDroppedWithin(pace.firstPause().toMillis() << failures, source)) {
                     throw e;
                 }
                 failures++;
@@ -195,11 +205,24 @@ final class Sender implements Runnable {
                     missed.first(),
                     missed.last());
         }
+        return true;
     }
 
-    private boolean isDroppedInPause(Subscription source) throws InterruptedException {
+    private boolean awaitTurn(long windowEnd, Subscription source) throws InterruptedException {
+        for (long waitMs = FIRST_TURN_WAIT_MS; ; waitMs = Math.min(2 * waitMs, LONGEST_TURN_WAIT_MS)) {
+            Webhooks.Turn turn = await(gateway.webhooks().turnFor(duty.id(), windowEnd));
+            if (turn != Webhooks.Turn.WAIT) {
+                return turn == Webhooks.Turn.SEND;
+            }
+            if (isDroppedWithin(waitMs, source)) {
+                throw SuretyException.unavailable("this node needed the heap that they took");
+            }
+        }
+    }
+
+    private static boolean isDroppedWithin(long waitMs, Subscription source) throws InterruptedException {
         try {
-            source.dropped().get(pace.firstPause().toMillis() << failures, TimeUnit.MILLISECONDS);
+            source.dropped().get(waitMs, TimeUnit.MILLISECONDS);
             return true;
         } catch (TimeoutException | ExecutionException _) {
             return false;

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
-/** Runs a {@link Sender} for each of this node's duties, and commits all their cursors together. */
+/** Runs a {@link Sender} for each of this node's duties and standbys, and commits all the duties' cursors together. */
 public final class Senders implements AutoCloseable {
     private record Running(Sender sender, Thread thread) {}
 
@@ -45,7 +47,7 @@ public final class Senders implements AutoCloseable {
         try {
             while (true) {
                 Thread.sleep(pace.look());
-                List<Webhooks.Duty> duties = keepTo(duties());
+                List<Webhooks.Duty> duties = look();
                 if (System.nanoTime() - committedNs >= pace.commit().toNanos()) {
                     commit(duties);
                 }
@@ -55,10 +57,27 @@ public final class Senders implements AutoCloseable {
         }
     }
 
+    /** Returns this node's duties that run. */
+    private List<Webhooks.Duty> look() throws InterruptedException {
+        // In this order, a standby that is promoted meanwhile is in both lists, and keeps its place in the results.
+        List<Webhooks.Duty> standbys = orNone(gateway.webhooks().standbyDuties());
+        List<Webhooks.Duty> duties = orNone(gateway.webhooks().duties());
+        for (Webhooks.Duty standby : standbys) {
+            Running one = running.get(standby.id());
+            if (one != null && !one.thread().isAlive()) {
+                stop(standby.id());
+            }
+        }
+        List<Webhooks.Duty> run =
+                keepTo(Stream.concat(duties.stream(), standbys.stream()).toList());
+        return duties.stream().filter(run::contains).toList();
+    }
+
     /** A node that is cut off has none, since another will be given them. */
-    private List<Webhooks.Duty> duties() throws InterruptedException {
+    private static List<Webhooks.Duty> orNone(CompletableFuture<List<Webhooks.Duty>> duties)
+            throws InterruptedException {
         try {
-            return gateway.webhooks().duties().get();
+            return duties.get();
         } catch (ExecutionException _) {
             return List.of();
         }
@@ -104,7 +123,12 @@ public final class Senders implements AutoCloseable {
         for (Webhooks.Duty duty : duties) {
             Running one = runningOf(duty);
             boolean gaveUp = !one.thread().isAlive();
-            Webhooks.Cursor cursor = one.sender().cursor();
+            Webhooks.Cursor own = one.sender().cursor();
+            // One that has stood by does not know what the sender before it missed.
+            Webhooks.Cursor cursor = own.missed() != null
+                    ? own
+                    : new Webhooks.Cursor(
+                            own.windowEnd(), own.passed(), duty.cursor().missed(), own.cause());
             if (gaveUp || !cursor.equals(duty.cursor())) {
                 reports.add(new Webhooks.Report(duty.id(), cursor, gaveUp));
             }

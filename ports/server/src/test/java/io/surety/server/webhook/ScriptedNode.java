@@ -19,12 +19,16 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** A node with one webhook. Its task has a result for each letter: C changes a row, Q does not, G has other globals, W is incomplete, D has a doubt, F fails, and a dash is left out for one who leaps over it. */
 final class ScriptedNode implements Webhooks {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
+    final BlockingQueue<Long> noted = new LinkedBlockingQueue<>();
+    volatile boolean standsBy;
+    volatile LongFunction<Turn> turns = _ -> Turn.SEND;
     private final String script;
     private final Semaphore looks = new Semaphore(0);
     private final int oldest;
@@ -70,7 +74,22 @@ final class ScriptedNode implements Webhooks {
     @Override
     public CompletableFuture<List<Duty>> duties() {
         looks.release();
-        return completedFuture(List.of(duty));
+        return completedFuture(standsBy ? List.of() : List.of(duty));
+    }
+
+    @Override
+    public CompletableFuture<List<Duty>> standbyDuties() {
+        return completedFuture(standsBy ? List.of(duty) : List.of());
+    }
+
+    @Override
+    public CompletableFuture<Turn> turnFor(long id, long windowEnd) {
+        return completedFuture(turns.apply(windowEnd));
+    }
+
+    @Override
+    public void note(long id, Cursor cursor) {
+        noted.add(cursor.windowEnd());
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.surety.api.Webhooks;
 import io.surety.api.Webhooks.Cursor;
 import io.surety.api.Webhooks.Missed;
 import io.surety.api.Webhooks.Report;
@@ -85,6 +86,24 @@ class SendersTest {
         assertThat(received)
                 .allMatch(body -> body.get("id").equals(body.get("header"))
                         && body.path("token").asString().equals("s3cret"));
+    }
+
+    @Test
+    void aStandbyGoesOnFromWhereASilentSenderWas() throws InterruptedException {
+        ScriptedNode node = new ScriptedNode("CCCQC", 0, Cursor.before(0));
+        node.standsBy = true;
+        node.turns = windowEnd -> windowEnd < 2 ? Webhooks.Turn.SKIP : Webhooks.Turn.WAIT;
+        senders = new Senders(node.gateway(), receivers, new Pace(BRIEF, BRIEF, ENDLESS, BRIEF));
+        senders.start();
+        assertThat(List.of(node.noted.take(), node.noted.take())).containsExactly(0L, 1L);
+        assertThat(received).isEmpty();
+
+        node.turns = _ -> Webhooks.Turn.SEND;
+        assertThat(List.of(node.noted.take(), node.noted.take(), node.noted.take()))
+                .containsExactly(2L, 3L, 4L);
+        node.standsBy = false;
+        node.awaitEnd();
+        assertThat(deliveries()).containsExactly("2", "4");
     }
 
     @Test
