@@ -38,7 +38,7 @@ class DisksTest {
     @Test
     void aSlowDiskThatNothingFeltIsAFailure() throws IOException, InterruptedException {
         Disks disks = new Disks(dir, 1, 0);
-        assertThatThrownBy(() -> disks.slow(0, Duration.ofMillis(300), Duration.ZERO))
+        assertThatThrownBy(() -> disks.slow(List.of(0), Duration.ofMillis(300), Duration.ZERO))
                 .hasMessageContaining("no effect");
     }
 
